@@ -186,18 +186,30 @@ impl Endorsers {
         context: &CryptoContext,
         endorsement: &Endorsement,
     ) -> Result<(), EndorsementError> {
-        let Endorsement { statement, signers, signature } = endorsement;
+        if !context.scheme.verify_bls_aggregate(&[self.select_signers(context, endorsement)?], &endorsement.signature) {
+            return Err(CertificateError::InvalidSignature.into());
+        }
+        Ok(())
+    }
+
+    /// Returns the keys and the message that the signature of `endorsement` must match, if its signers suffice.
+    pub fn select_signers(
+        &self,
+        context: &CryptoContext,
+        Endorsement { statement, signers, .. }: &Endorsement,
+    ) -> Result<BlsGroup<'_>, EndorsementError> {
+        self.check_epoch(statement)?;
+        let keys = signers.select_members(&Vec::from_iter(self.list_keys()))?.into_iter().copied().collect();
+        self.check_threshold(signers)?;
+        Ok(BlsGroup { keys, message: context.compute_message(statement) })
+    }
+
+    fn check_epoch(&self, statement: &EndorsementStatement) -> Result<(), EndorsementError> {
         if self.members.is_empty() {
             return Err(EndorsementError::NoEndorsers);
         }
         if statement.endorsers_epoch != self.epoch {
             return Err(EndorsementError::WrongEpoch { epoch: statement.endorsers_epoch, expected_epoch: self.epoch });
-        }
-        let keys = signers.select_members(&Vec::from_iter(self.list_keys()))?.into_iter().copied().collect();
-        self.check_threshold(signers)?;
-        let group = BlsGroup { keys, message: context.compute_message(statement) };
-        if !context.scheme.verify_bls_aggregate(&[group], signature) {
-            return Err(CertificateError::InvalidSignature.into());
         }
         Ok(())
     }
@@ -286,15 +298,28 @@ fn select_quorum(member: &Endorser, shares: &[EndorsementShare]) -> Option<BTree
 impl RootState {
     /// Marks the last anchor of an undisputed log as endorsed.
     pub fn apply_endorsement(&mut self, context: &CryptoContext, endorsement: &Endorsement) -> Result<(), StateError> {
+        let next = self.compute_endorsed_state(endorsement)?;
+        self.registry.committee.endorsers.verify_endorsement(context, endorsement)?;
+        self.chain.logs.insert(endorsement.get_checkpoint().log, next);
+        Ok(())
+    }
+
+    /// Like [`Self::apply_endorsement`], for an endorsement whose signers and signature the caller has verified.
+    pub fn apply_verified_endorsement(&mut self, endorsement: &Endorsement) -> Result<(), StateError> {
+        let next = self.compute_endorsed_state(endorsement)?;
+        self.registry.committee.endorsers.check_epoch(&endorsement.statement)?;
+        self.chain.logs.insert(endorsement.get_checkpoint().log, next);
+        Ok(())
+    }
+
+    fn compute_endorsed_state(&self, endorsement: &Endorsement) -> Result<LogState, StateError> {
         let checkpoint = endorsement.get_checkpoint();
         let (state, _) = self.get_log(checkpoint.log)?;
         let anchor = state.get_cosigned_certificate().map(|certificate| &certificate.statement.checkpoint);
         if state.is_endorsed || anchor != Some(checkpoint) {
             return Err(EndorsementError::WrongCheckpoint(checkpoint.log).into());
         }
-        self.registry.committee.endorsers.verify_endorsement(context, endorsement)?;
-        self.chain.logs.insert(checkpoint.log, LogState { is_endorsed: true, ..state.clone() });
-        Ok(())
+        Ok(LogState { is_endorsed: true, ..state.clone() })
     }
 
     /// Ends the state of a block of `committee_epoch`: the endorsers follow the centers that governance has added,

@@ -1,11 +1,11 @@
 //! The production signature scheme: Ed25519 under ZIP 215, BLS12-381 with minimal signatures, and X25519.
 
 use crate::{codec::hash_value, crypto::*};
-use blst::{BLST_ERROR::BLST_SUCCESS, min_sig as bls};
+use blst::{BLST_ERROR::BLST_SUCCESS, blst_fp12, min_sig as bls};
 use ed25519_zebra as ed25519;
 use orbital_merkle::Hash;
 use parking_lot::RwLock;
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::OnceLock;
 
 /// The proof-of-possession ciphersuite of draft-irtf-cfrg-bls-signature, section 4.2.3.
@@ -126,37 +126,46 @@ impl StandardScheme {
         Some(verify_pairings(&combined_keys, &add_signatures(&total)?))
     }
 
-    fn combine_keys(&self, group: &BlsGroup<'_>) -> Option<bls::PublicKey> {
-        let keys: Vec<_> = group.keys.iter().map(|key| self.decode_bls_key(key)).collect::<Option<_>>()?;
+    fn combine_keys(&self, keys: &[&BlsPublicKey]) -> Option<bls::PublicKey> {
+        let keys: Vec<_> = keys.iter().map(|key| self.decode_bls_key(key)).collect::<Option<_>>()?;
         Some(bls::AggregatePublicKey::aggregate(&keys.iter().collect::<Vec<_>>(), false).ok()?.to_public_key())
     }
 
-    /// Each signature has a random weight, so that no two errors cancel.
+    /// Each signature has a random weight, so that no two errors cancel. Messages of the same keys share a Miller loop.
     fn verify_bls_batch(&self, batch: &[(BlsGroup<'_>, BlsSignature)]) -> Option<bool> {
-        let keys: Vec<_> = batch.iter().map(|(group, _)| self.combine_keys(group)).collect::<Option<_>>()?;
         let signatures: Vec<_> =
             batch.iter().map(|(_, signature)| decode_bls_signature(signature)).collect::<Option<_>>()?;
-        let draw_weight = |_| {
-            let mut weight = blst::blst_scalar::default();
-            weight.b[..8].copy_from_slice(&rand::random_range(1..=u64::MAX).to_le_bytes());
-            weight
+        let weights = Vec::from_iter(batch.iter().map(|_| rand::random_range(1..=u64::MAX)));
+        // The safe interface of blst multiplies the hash of a message only by signing it.
+        let weigh_message = |((group, _), weight): (&(BlsGroup<'_>, _), &u64)| {
+            let mut scalar = [0; 32];
+            scalar[24..].copy_from_slice(&weight.to_be_bytes());
+            Some(bls::SecretKey::from_bytes(&scalar).ok()?.sign(&group.message.0, SIGNATURE_DOMAIN, &[]))
         };
-        let result = bls::Signature::verify_multiple_aggregate_signatures(
-            &Vec::from_iter(batch.iter().map(|(group, _)| &group.message.0[..])),
-            SIGNATURE_DOMAIN,
-            &Vec::from_iter(&keys),
-            false,
-            &Vec::from_iter(&signatures),
-            false,
-            &Vec::from_iter(batch.iter().map(draw_weight)),
-            64,
-        );
-        Some(result == BLST_SUCCESS)
+        let messages: Vec<_> = batch.iter().zip(&weights).map(weigh_message).collect::<Option<_>>()?;
+        let (mut key_sums, mut message_sums) = (Vec::new(), Vec::new());
+        for (keys, indexes) in select_pairing_terms(batch.iter().map(|(group, _)| group.keys.as_slice())) {
+            let key_sum = self.combine_keys(&keys)?;
+            // See `verify_bls_groups`.
+            if key_sum != bls::PublicKey::default() {
+                key_sums.push(key_sum.into());
+                message_sums
+                    .push(add_signatures(&Vec::from_iter(indexes.iter().map(|index| messages[*index])))?.into());
+            }
+        }
+        let scalars = Vec::from_iter(weights.iter().flat_map(|weight| weight.to_le_bytes()));
+        let total = bls::AggregateSignature::aggregate_with_randomness(&signatures, &scalars, 64, false).ok()?;
+        let mut expected = blst_fp12::default();
+        blst::Pairing::aggregated(&mut expected, &blst::blst_p1_affine::from(total.to_signature()));
+        Some(
+            !key_sums.is_empty()
+                && blst_fp12::finalverify(&blst_fp12::miller_loop_n(&key_sums, &message_sums), &expected),
+        )
     }
 
     fn verify_bls_groups(&self, groups: &[BlsGroup<'_>], signature: &BlsSignature) -> Option<bool> {
         let mut combined_keys: Vec<_> =
-            groups.iter().map(|group| Some((group.message, self.combine_keys(group)?))).collect::<Option<_>>()?;
+            groups.iter().map(|group| Some((group.message, self.combine_keys(&group.keys)?))).collect::<Option<_>>()?;
         // The keys of colluding signers can sum to the point at infinity, which blst rejects. Their valid signatures
         // cancel too, so the group contributes nothing to the pairing. At least one other group must remain.
         combined_keys.retain(|(_, key)| *key != bls::PublicKey::default());
@@ -214,7 +223,11 @@ impl SignatureScheme for StandardScheme {
     }
 
     fn verify_bls_aggregates(&self, batch: &[(BlsGroup<'_>, BlsSignature)]) -> bool {
-        batch.is_empty() || self.verify_bls_batch(batch) == Some(true)
+        match batch {
+            [] => true,
+            [(group, signature)] => self.verify_bls_aggregate(std::slice::from_ref(group), signature),
+            _ => self.verify_bls_batch(batch) == Some(true),
+        }
     }
 
     fn aggregate_bls(&self, signatures: &[BlsSignature]) -> Option<BlsSignature> {
@@ -240,6 +253,34 @@ impl SignatureScheme for StandardScheme {
             .decompress()
             .is_some_and(|point| !point.is_small_order() && point.compress().0 == key.0)
     }
+}
+
+/// Returns sets of keys, each with the indexes of `key_sets` that contain it. Every key of every index is in exactly one such term.
+///
+/// The keys that occur at the same indexes form a *class*. An index uses the terms of its classes if its share of them is at most
+/// one term, and otherwise has a term of its own. Any quorums of 42 validators thus need at most 42 terms.
+fn select_pairing_terms<'a>(
+    key_sets: impl Iterator<Item = &'a [&'a BlsPublicKey]>,
+) -> Vec<(Vec<&'a BlsPublicKey>, Vec<usize>)> {
+    let key_sets = Vec::from_iter(key_sets);
+    let mut indexes_by_key: BTreeMap<&BlsPublicKey, Vec<usize>> = BTreeMap::new();
+    for (index, keys) in key_sets.iter().enumerate() {
+        keys.iter().for_each(|key| indexes_by_key.entry(key).or_default().push(index));
+    }
+    let mut classes: BTreeMap<Vec<usize>, Vec<&BlsPublicKey>> = BTreeMap::new();
+    for (key, indexes) in indexes_by_key {
+        classes.entry(indexes).or_default().push(key);
+    }
+    let mut shares = vec![0.0; key_sets.len()];
+    for indexes in classes.keys() {
+        indexes.iter().for_each(|index| shares[*index] += 1.0 / indexes.len() as f64);
+    }
+    let uses_classes = |index: &usize| shares[*index] <= 1.0;
+    let shared =
+        classes.into_iter().map(|(indexes, keys)| (keys, Vec::from_iter(indexes.into_iter().filter(uses_classes))));
+    let own =
+        (0..key_sets.len()).filter(|index| !uses_classes(index)).map(|index| (key_sets[index].to_vec(), vec![index]));
+    shared.filter(|(_, indexes)| !indexes.is_empty()).chain(own).collect()
 }
 
 fn decode_bls_signature(signature: &BlsSignature) -> Option<bls::Signature> {

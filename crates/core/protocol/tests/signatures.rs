@@ -184,6 +184,28 @@ fn reject_batch_of_aggregates_with_swapped_signatures() {
     assert_eq!([[first, second], [second, first], [first, first]].map(verify_batch), [true, false, false]);
 }
 
+/// Quorums of the same validators share pairings, and the last group shares no key.
+#[test]
+fn reject_batch_of_overlapping_quorums_with_any_invalid_signature() {
+    let scheme = StandardScheme::default();
+    let signers = Vec::from_iter((0..7).map(|seed| SecretKeys::from_seed([seed; 32])));
+    let keys = Vec::from_iter(signers.iter().map(|signer| signer.get_node_keys().bls));
+    let quorums = [[0, 1, 2], [0, 1, 3], [0, 2, 3], [0, 1, 2], [1, 2, 3], [0, 1, 2], [4, 5, 6]];
+    let sign_message = |quorum: &[usize], message| {
+        scheme.aggregate_bls(&Vec::from_iter(quorum.iter().map(|index| signers[*index].sign_bls(&message)))).unwrap()
+    };
+    let batch = Vec::from_iter(quorums.iter().zip(0..).map(|(quorum, number)| {
+        let message = Hash::compute(&[number]);
+        (BlsGroup { keys: quorum.iter().map(|index| &keys[*index]).collect(), message }, sign_message(quorum, message))
+    }));
+    assert!(scheme.verify_bls_aggregates(&batch));
+    for (index, quorum) in quorums.iter().enumerate() {
+        let mut damaged = batch.clone();
+        damaged[index].1 = sign_message(&quorum[1..], batch[index].0.message);
+        assert!(!scheme.verify_bls_aggregates(&damaged), "index {index}");
+    }
+}
+
 /// Go's `sumdb/note` checks the cofactorless equation, and one failing signature makes it reject the whole note.
 #[test]
 fn reject_note_signature_that_only_zip_215_accepts() {

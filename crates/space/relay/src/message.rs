@@ -18,10 +18,8 @@ pub enum PassMessage {
     Plan(crate::PlanMessage) = 5,
     /// From a satellite to a gateway; see [`orbital_root::Replica::take_pruned_certificates`].
     PrunedAnchors(Vec<AnchorCertificate>) = 6,
-    /// It and the next need format 4.
+    /// It needs format 4.
     GuardedBriefing(courier::Briefing, courier::Barrier) = 7,
-    /// Stands for [`orbital_root::Message::Certificate`].
-    PackedCertificate(Box<crate::PackedCertificate>) = 8,
 }
 
 impl PassMessage {

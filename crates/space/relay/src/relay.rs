@@ -4,8 +4,8 @@ use crate::carriage::{CarrierSelector, is_fleet_flooded};
 use crate::pruned_anchors::PrunedAnchors;
 use crate::traffic::Traffic;
 use crate::{
-    Briefings, MESSAGE_FORMAT_VERSION, NodeEvent, NodeSetup, PackedCertificate, PassMessage, Plans, Radio, RecordName,
-    Records, StoredState, Transmit, Write,
+    Briefings, MESSAGE_FORMAT_VERSION, NodeEvent, NodeSetup, PassMessage, Plans, Radio, RecordName, Records,
+    StoredState, Transmit, Write,
 };
 use orbital_command::courier::{self, Barrier, Briefing, Courier, CourierConfig, CourierStateV1, Urgency};
 use orbital_command::{BlobRecord, StoredBlobs};
@@ -13,7 +13,7 @@ use orbital_contact_plan::ContactPlan;
 use orbital_link::{Event, MAX_MESSAGE_SIZE};
 use orbital_protocol::gateway::{LinkLayer, VersionMismatch};
 use orbital_protocol::*;
-use orbital_root::{BudgetState, Message, Replica};
+use orbital_root::{BudgetState, Replica};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -250,12 +250,6 @@ impl Relay {
         }
         match message {
             PassMessage::Root(message) => self.protocols.replica.handle_message(now, peer, message),
-            PassMessage::PackedCertificate(packed) => match packed.into_certificate() {
-                Some(certificate) => {
-                    self.protocols.replica.handle_message(now, peer, Message::Certificate(Arc::new(certificate)));
-                }
-                None => tracing::debug!(%peer, "dropped a packed certificate with malformed groups"),
-            },
             PassMessage::Briefing(briefing) => self.handle_briefing(now, peer, briefing, None, is_fresh),
             PassMessage::GuardedBriefing(briefing, barrier) => {
                 self.handle_briefing(now, peer, briefing, Some(barrier), is_fresh);
@@ -337,7 +331,13 @@ impl Relay {
                 }
                 is_within_limit
             });
-            idle_peers.extend(bytes.is_none().then_some(peer));
+            match &bytes {
+                Some(bytes) => {
+                    let (node, tags) = (self.setup.node.0, &bytes[1..bytes.len().min(3)]);
+                    tracing::trace!(time_ms = now.0, node, peer = peer.0, ?tags, size = bytes.len(), "sent a message");
+                }
+                None => idle_peers.push(peer),
+            }
             bytes
         });
         for transmit in &transmits {
@@ -544,22 +544,11 @@ impl Protocols {
         self.courier.set_pass_limit(peer, is_at_limit);
         let urgency = if is_at_limit || traffic.is_courier_turn() { Urgency::Normal } else { Urgency::Immediate };
         let message = (self.courier.poll_message(now, peer, urgency).map(PassMessage::Courier))
-            .or_else(|| if has_root_traffic { self.poll_root_message(now, peer) } else { None })
+            .or_else(|| has_root_traffic.then(|| self.replica.poll_message(now, peer).map(PassMessage::Root))?)
             .or_else(|| self.courier.poll_message(now, peer, Urgency::Normal).map(PassMessage::Courier))
             .or_else(|| if is_at_limit { None } else { self.poll_background_message(now, peer) })?;
         self.traffic.get_mut(&peer)?.record_message(&message);
         Some(message)
-    }
-
-    fn poll_root_message(&mut self, now: MissionTime, peer: NodeId) -> Option<PassMessage> {
-        let message = self.replica.poll_message(now, peer)?;
-        let has_format_4 = self.replica.get_final_state().registry.get_format() >= FleetFormat::V4;
-        Some(match message {
-            Message::Certificate(certificate) if has_format_4 && self.replica.is_fleet_large() => {
-                PassMessage::PackedCertificate(Box::new(PackedCertificate::from_certificate(&certificate)))
-            }
-            _ => PassMessage::Root(message),
-        })
     }
 
     fn poll_background_message(&mut self, now: MissionTime, peer: NodeId) -> Option<PassMessage> {

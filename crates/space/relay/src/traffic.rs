@@ -46,7 +46,7 @@ impl Traffic {
     pub fn record_message(&mut self, message: &PassMessage) {
         let byte_count = codec::get_encoded_size(message);
         match message {
-            PassMessage::Root(_) | PassMessage::PackedCertificate(_) => self.root_bytes += byte_count,
+            PassMessage::Root(_) => self.root_bytes += byte_count,
             _ => self.courier_bytes += byte_count,
         }
         if matches!(message, PassMessage::Courier(message) if message.has_chunk())

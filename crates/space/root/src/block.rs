@@ -1,6 +1,6 @@
 //! Root blocks and their validity, which depends only on ancestry.
 
-use crate::{Authorization, Item, Justification, Proposer, get_first_view, tree::BlockTree};
+use crate::{Authorization, Item, Justification, Proposer, get_first_view, proposer::verify_groups, tree::BlockTree};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::{
     codec::{self, Statement},
@@ -58,9 +58,19 @@ impl SignedBlock {
         context: &CryptoContext,
         parent: Parent<'_>,
     ) -> Result<(), CertificateError> {
+        let (group, signature) = self.select_signers(context, parent)?;
+        verify_groups(context, &[group], &signature)
+    }
+
+    /// Returns what [`Self::verify_authorization`] verifies.
+    pub(crate) fn select_signers<'a>(
+        &self,
+        context: &CryptoContext,
+        parent: Parent<'a>,
+    ) -> Result<(BlsGroup<'a>, BlsSignature), CertificateError> {
         let registry = &parent.state.registry;
         let proposer = Proposer::select(registry, self.block.view);
-        self.authorization.verify(context, registry, proposer, self.block.compute_message(context))
+        self.authorization.select_signers(registry, proposer, self.block.compute_message(context))
     }
 }
 
@@ -175,7 +185,7 @@ impl<'a> Parent<'a> {
 }
 
 impl Block {
-    /// Builds a child of `parent` from those `candidates` that apply and fit. Anchor signatures are not verified.
+    /// Builds a child of `parent` from those `candidates` that apply and fit. The signatures of anchors and endorsements are not verified.
     pub fn build(
         context: &CryptoContext,
         parent: Parent<'_>,
@@ -216,12 +226,26 @@ impl Block {
         context.compute_message(&BlockStatement(self.compute_id()))
     }
 
-    /// Applies the items to the state of `parent`. Skips the signatures of anchors that `is_verified` accepts.
+    /// Applies the items to the state of `parent`. Skips the signatures of anchors and endorsements that `is_verified` accepts.
     pub fn execute(
         &self,
         context: &CryptoContext,
         parent: Parent<'_>,
-        is_verified: impl Fn(&AnchorCertificate) -> bool,
+        is_verified: impl Fn(&Item) -> bool,
+    ) -> Result<(BlockHeader, RootState), BlockError> {
+        let (header, state) = self.apply_items(context, parent, is_verified)?;
+        if header.compute_content_hash() != self.content_hash {
+            return Err(BlockError::WrongContentHash);
+        }
+        Ok((header, state))
+    }
+
+    /// Like [`Self::execute`], but ignores `content_hash`.
+    pub(crate) fn apply_items(
+        &self,
+        context: &CryptoContext,
+        parent: Parent<'_>,
+        is_verified: impl Fn(&Item) -> bool,
     ) -> Result<(BlockHeader, RootState), BlockError> {
         if (self.committee_epoch, self.height, self.parent_hash)
             != (parent.id.committee_epoch, parent.id.height + 1, parent.id.hash)
@@ -246,11 +270,7 @@ impl Block {
             }
             item.apply(context, &mut state, &is_verified)?;
         }
-        let header = parent.finish_child(self.view, &self.items, &mut state);
-        if header.compute_content_hash() != self.content_hash {
-            return Err(BlockError::WrongContentHash);
-        }
-        Ok((header, state))
+        Ok((parent.finish_child(self.view, &self.items, &mut state), state))
     }
 
     /// Checks that the block wastes neither a slot of the window nor bytes. Stored blocks are exempt, so this is not

@@ -88,15 +88,15 @@ impl Item {
         }
     }
 
-    /// Leaves `state` unchanged on failure. Skips an anchor's signature if `is_verified` accepts its certificate.
+    /// Leaves `state` unchanged on failure. Skips the signature of an anchor or endorsement that `is_verified` accepts.
     pub(crate) fn apply(
         &self,
         context: &CryptoContext,
         state: &mut RootState,
-        is_verified: impl Fn(&AnchorCertificate) -> bool,
+        is_verified: impl Fn(&Self) -> bool,
     ) -> Result<(), StateError> {
         match self {
-            Self::Anchor(anchor) if is_verified(&anchor.certificate) => state.apply_verified_anchor(anchor),
+            Self::Anchor(anchor) if is_verified(self) => state.apply_verified_anchor(anchor),
             Self::Anchor(anchor) => state.apply_anchor(context, anchor),
             Self::Evidence(evidence) => state.apply_evidence(context, evidence),
             Self::Governance(governance) => state.apply_governance_if_ready(context, governance, |_| false),
@@ -105,6 +105,7 @@ impl Item {
             }
             Self::Admission(certificate) => state.apply_admission(context, certificate),
             Self::Rejoin(rejoin) => state.apply_rejoin(context, rejoin),
+            Self::Endorsement(endorsement) if is_verified(self) => state.apply_verified_endorsement(endorsement),
             Self::Endorsement(endorsement) => state.apply_endorsement(context, endorsement),
             Self::Claims(claims) => state.apply_claims(context, claims),
             Self::Resolution(resolution) => state.apply_resolution(resolution),

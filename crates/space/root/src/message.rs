@@ -39,6 +39,7 @@ pub enum Message {
     Chunk(StateChunk),
     ChunkRequest(ChunkRequest),
     Denial(Arc<SignedDenial>) = 21,
-    /// Stands for [`Self::Block`] in a direct pass.
+    /// It and the next stand for [`Self::Block`] and [`Self::Certificate`] in a large fleet.
     PackedBlock(Arc<crate::PackedBlock>),
+    PackedCertificate(Arc<crate::PackedCertificate>),
 }

@@ -92,6 +92,17 @@ impl Authorization {
         proposer: Proposer,
         message: Hash,
     ) -> Result<(), CertificateError> {
+        let (group, signature) = self.select_signers(registry, proposer, message)?;
+        verify_groups(context, &[group], &signature)
+    }
+
+    /// Returns the keys that the signature must match, if they can sign for `proposer`.
+    pub(crate) fn select_signers<'a>(
+        &self,
+        registry: &'a Registry,
+        proposer: Proposer,
+        message: Hash,
+    ) -> Result<(BlsGroup<'a>, BlsSignature), CertificateError> {
         let (keys, signature) = match (self, proposer) {
             (Self::Node(signature), Proposer::Node(node)) => {
                 (vec![&registry.get_node_keys(node).ok_or(CertificateError::InvalidSigner)?.bls], signature)
@@ -109,7 +120,7 @@ impl Authorization {
             }
             _ => return Err(CertificateError::InvalidSigner),
         };
-        verify_groups(context, &[BlsGroup { keys, message }], signature)
+        Ok((BlsGroup { keys, message }, *signature))
     }
 }
 

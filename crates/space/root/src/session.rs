@@ -2,9 +2,10 @@
 
 use crate::{
     ChunkRequest, MINUTE_MS, Message, Position, SECOND_MS, chunk_transfer::IncomingTransfer, summary::Knowledge,
+    tree::Node,
 };
 use orbital_protocol::{Hash, MissionTime, codec};
-use std::collections::VecDeque;
+use std::{collections::VecDeque, sync::Arc};
 
 /// Without a summary for this long, the pass counts as one-way and the peer as empty.
 const SUMMARY_TIMEOUT_MS: u64 = 30 * SECOND_MS;
@@ -71,6 +72,9 @@ pub(crate) struct Session {
     pub incoming_transfer: Option<IncomingTransfer>,
     /// The unsent answer to that jump.
     pub chunk_request: Option<ChunkRequest>,
+    /// Consecutive blocks from this peer whose signatures are not verified yet, and when they are at the latest.
+    pub batch: Vec<Arc<Node>>,
+    pub batch_deadline: Option<MissionTime>,
     summary_sent: Option<MissionTime>,
     summary_deadline: Option<MissionTime>,
     /// How many summaries in a row were sent early, on request.
@@ -103,6 +107,8 @@ impl Session {
         *self = Self {
             last_activity: self.last_activity,
             last_block: self.last_block,
+            batch: std::mem::take(&mut self.batch),
+            batch_deadline: self.batch_deadline,
             deferred: std::mem::take(&mut self.deferred),
             invalid_count: self.invalid_count,
             penalty_start: self.penalty_start,
@@ -115,7 +121,7 @@ impl Session {
     }
 
     pub fn get_deadline(&self) -> Option<MissionTime> {
-        self.summary_deadline.into_iter().chain(self.one_way_deadline).min()
+        self.summary_deadline.into_iter().chain(self.one_way_deadline).chain(self.batch_deadline).min()
     }
 
     /// Returns whether the pass has just turned out to be one-way.
@@ -131,6 +137,7 @@ impl Session {
             &mut self.summary_sent,
             &mut self.summary_deadline,
             &mut self.one_way_deadline,
+            &mut self.batch_deadline,
         ];
         times
             .into_iter()

@@ -216,6 +216,7 @@ impl Knowledge {
             Message::Summary(_)
             | Message::Jump(_)
             | Message::PackedBlock(_)
+            | Message::PackedCertificate(_)
             | Message::Chunk(_)
             | Message::ChunkRequest(_)
             | Message::Certificate(_) => {}

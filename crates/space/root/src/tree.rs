@@ -13,6 +13,7 @@ use std::{
 };
 
 /// A valid block that is not final.
+#[derive(Clone)]
 pub(crate) struct Node {
     pub id: BlockId,
     pub header: BlockHeader,

@@ -4,7 +4,8 @@
 //! anchor only to complain about a proposer that omits it.
 
 use super::{Replica, Verdict, send::STALL_TIMEOUT_MS};
-use crate::{Item, MINUTE_MS, Message, PackedBlock, SessionKind, item::ItemKey};
+use crate::{Item, MINUTE_MS, Message, PackedBlock, PackedCertificate, SessionKind};
+use crate::{item::ItemKey, packed_certificate::UnpackError, summary::Knowledge};
 use orbital_protocol::*;
 use std::sync::Arc;
 
@@ -63,20 +64,35 @@ impl Replica {
         }
     }
 
-    /// Returns the shortest form of `message` that every node decodes.
-    pub(super) fn pack_message(&self, message: Message) -> Message {
-        let Message::Block(signed) = &message else { return message };
-        let parent = self.tree.get_parent(&signed.block.parent_hash);
-        let parent = parent.filter(|_| self.get_final_state().registry.get_format() >= FleetFormat::V4);
-        let packed = parent.and_then(|parent| PackedBlock::from_block(signed, parent));
-        packed.map_or(message, |packed| Message::PackedBlock(Arc::new(packed)))
+    /// Returns whether the session with `peer` carries packed blocks and certificates.
+    pub(super) fn is_session_packed(&self, peer: NodeId) -> bool {
+        self.get_final_state().registry.get_format() >= FleetFormat::V4
+            && (self.is_fleet_large() || self.is_pass_direct(peer))
     }
 
-    pub(super) fn unpack_block(&self, packed: &PackedBlock) -> Result<Message, Verdict> {
-        let is_obsolete = packed.height <= self.get_final_height();
-        let parent = self.tree.find_parent_by_key(packed.parent);
-        let parent = parent.ok_or(if is_obsolete { Verdict::Ignored } else { Verdict::Deferred })?;
-        let error = CertificateError::Malformed("an anchor of a packed block does not extend its parent's log");
-        Ok(Message::Block(Arc::new(packed.to_block(parent).ok_or(Verdict::Invalid(error.into()))?)))
+    /// Returns the shortest form of `message` for `peer`. `is_listed`: that peer's blocks are known from its summary.
+    pub(super) fn pack_message(&self, message: Message, peer: &Knowledge, is_listed: bool) -> Message {
+        match &message {
+            Message::Block(signed) => {
+                let parent = self.tree.get_parent(&signed.block.parent_hash);
+                let packed = parent.and_then(|parent| PackedBlock::from_block(signed, parent));
+                packed.map_or(message, |packed| Message::PackedBlock(Arc::new(packed)))
+            }
+            Message::Certificate(certificate) => {
+                let has_block = |block: &BlockId| is_listed && peer.has_block(block);
+                Message::PackedCertificate(Arc::new(PackedCertificate::from_certificate(certificate, has_block)))
+            }
+            _ => message,
+        }
+    }
+
+    pub(super) fn unpack_certificate(&self, packed: &PackedCertificate) -> Result<QuorumCertificate, Verdict> {
+        packed.to_certificate(&self.tree).map_err(|error| match error {
+            UnpackError::MissingBlock if packed.height <= self.get_final_height() => Verdict::Ignored,
+            UnpackError::MissingBlock => Verdict::Deferred,
+            UnpackError::Malformed => {
+                Verdict::Invalid(CertificateError::Malformed("packed signer groups are too large").into())
+            }
+        })
     }
 }

@@ -1,5 +1,6 @@
 //! The replica's state and its inputs. The submodules hold one activity each.
 
+mod batch;
 mod carriage;
 mod catch_up;
 mod chain;
@@ -288,6 +289,7 @@ impl Replica {
 
     pub fn handle_timeout(&mut self, now: MissionTime) {
         self.set_time(now);
+        self.apply_expired_batches();
         self.handle_session_timeouts();
         self.advance_state();
     }

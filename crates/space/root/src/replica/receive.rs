@@ -19,6 +19,7 @@ const MAX_SILENT_PROPOSER_COUNT: usize = MAX_RANK_STEP as usize + 2;
 const MAX_EARLY_ITEM_COUNT: usize = 2048;
 
 pub(super) type Outcome = Result<Verdict, BlockError>;
+type Aggregate<'a> = (BlsGroup<'a>, BlsSignature);
 
 impl Replica {
     /// Handles a message from an authenticated `peer`.
@@ -32,17 +33,19 @@ impl Replica {
         }
         match self.process_message(peer, &message) {
             Verdict::Accepted => self.retry_deferred(peer),
-            Verdict::Deferred => {
-                let session = self.sessions.entry(peer).or_default();
-                session.defer_message(message);
-                session.request_summary();
-            }
+            Verdict::Deferred => self.defer_message(peer, message),
             Verdict::Ignored | Verdict::Invalid(_) => {}
         }
         if is_new_peer {
             self.evict_closed_session();
         }
         self.advance_state();
+    }
+
+    pub(super) fn defer_message(&mut self, peer: NodeId, message: Message) {
+        let session = self.sessions.entry(peer).or_default();
+        session.defer_message(message);
+        session.request_summary();
     }
 
     pub(super) fn receive_item(&mut self, item: &Item) -> Verdict {
@@ -114,20 +117,49 @@ impl Replica {
         block: &Block,
         parent: Parent<'_>,
     ) -> Result<(BlockHeader, RootState), BlockError> {
-        block.check_items(parent)?;
-        block.verify_base(&self.context, &self.tree, parent, self.get_lock_rule())?;
-        let is_batch_valid = self.verify_anchor_batch(block, parent);
-        block.execute(&self.context, parent, |certificate| is_batch_valid || self.pool.is_verified(certificate))
+        self.check_block_rules(block, parent)?;
+        // If the batch fails, the execution finds the cause.
+        let is_batch_valid = self.verify_aggregates(self.list_item_aggregates(block, parent));
+        block.execute(&self.context, parent, |item| is_batch_valid || self.is_item_verified(item))
     }
 
-    /// Returns whether the certificates of all anchors in `block` are valid. Otherwise its execution finds the cause.
-    fn verify_anchor_batch(&self, block: &Block, parent: Parent<'_>) -> bool {
-        let certificates = block.items.iter().filter_map(Item::as_anchor).map(|anchor| &anchor.certificate);
-        let aggregates = certificates.filter(|certificate| !self.pool.is_verified(certificate)).map(|certificate| {
-            let validators = parent.state.registry.get_validators(certificate.statement.checkpoint.log)?;
-            Some((certificate.select_signers(&self.context, validators).ok()?, certificate.signature))
-        });
-        aggregates.collect::<Option<Vec<_>>>().is_some_and(|batch| self.context.scheme.verify_bls_aggregates(&batch))
+    /// Checks what [`Block::execute`] does not.
+    pub(super) fn check_block_rules(&self, block: &Block, parent: Parent<'_>) -> Result<(), BlockError> {
+        block.check_items(parent)?;
+        block.verify_base(&self.context, &self.tree, parent, self.get_lock_rule())
+    }
+
+    /// Lists the signatures of the anchors and endorsements in `block` that are new to this node. `None` stands for one with
+    /// too few or unknown signers.
+    pub(super) fn list_item_aggregates<'a>(&self, block: &Block, parent: Parent<'a>) -> Vec<Option<Aggregate<'a>>> {
+        let registry = &parent.state.registry;
+        let select_signers = |item: &Item| match item {
+            Item::Anchor(anchor) => {
+                let validators = registry.get_validators(anchor.get_checkpoint().log);
+                let group = validators.and_then(|set| anchor.certificate.select_signers(&self.context, set).ok());
+                Some(group.zip(Some(anchor.certificate.signature)))
+            }
+            Item::Endorsement(endorsement) => {
+                let group = registry.committee.endorsers.select_signers(&self.context, endorsement).ok();
+                Some(group.zip(Some(endorsement.signature)))
+            }
+            _ => None,
+        };
+        block.items.iter().filter(|item| !self.is_item_verified(item)).filter_map(select_signers).collect()
+    }
+
+    pub(super) fn verify_aggregates(&self, aggregates: Vec<Option<Aggregate<'_>>>) -> bool {
+        Option::<Vec<_>>::from_iter(aggregates).is_some_and(|batch| self.context.scheme.verify_bls_aggregates(&batch))
+    }
+
+    fn is_item_verified(&self, item: &Item) -> bool {
+        match item {
+            Item::Anchor(anchor) => self.pool.is_verified(&anchor.certificate),
+            Item::Endorsement(endorsement) => {
+                self.pool.get_endorsement(endorsement.get_checkpoint().log).is_some_and(|known| known.0 == endorsement)
+            }
+            _ => false,
+        }
     }
 
     pub(super) fn receive_heartbeat(&mut self, signed: &Arc<SignedHeartbeat>) -> Outcome {
@@ -152,22 +184,32 @@ impl Replica {
         Ok(Verdict::Accepted)
     }
 
-    fn process_message(&mut self, peer: NodeId, message: &Message) -> Verdict {
-        let revision = self.revision;
-        let progress = self.get_progress();
-        let outcome = match message {
+    pub(super) fn process_message(&mut self, peer: NodeId, message: &Message) -> Verdict {
+        // The deferred messages that a batch releases can start another.
+        while !self.is_batch_continued(peer, message) {
+            self.apply_batch(peer, 0);
+        }
+        if let Message::PackedCertificate(packed) = message {
+            return match self.unpack_certificate(packed) {
+                Ok(certificate) => self.process_message(peer, &Message::Certificate(Arc::new(certificate))),
+                Err(verdict) => self.process_input(peer, message, |_| Ok(verdict)),
+            };
+        }
+        self.process_input(peer, message, |replica| replica.dispatch_message(peer, message))
+    }
+
+    fn dispatch_message(&mut self, peer: NodeId, message: &Message) -> Outcome {
+        match message {
             Message::Summary(summary) => self.receive_summary(peer, summary),
             Message::View(certificate) => self.receive_view_certificate(certificate),
             Message::Handover(handover) => self.receive_handover(handover),
             Message::Jump(update) => self.receive_jump(Some(peer), update),
             Message::Chunk(chunk) => self.receive_chunk(Some(peer), chunk),
             Message::ChunkRequest(request) => Ok(self.receive_chunk_request(peer, request)),
-            Message::Certificate(certificate) => self.receive_certificate(certificate),
+            Message::Certificate(certificate) => self.receive_certificate(peer, certificate),
             Message::Block(signed) => self.receive_block(signed),
-            Message::PackedBlock(packed) => match self.unpack_block(packed) {
-                Ok(message) => return self.process_message(peer, &message),
-                Err(verdict) => Ok(verdict),
-            },
+            Message::PackedBlock(packed) => self.receive_packed_block(peer, packed),
+            Message::PackedCertificate(_) => unreachable!("process_message unpacks certificates"),
             Message::Votes(votes) => self.receive_votes(votes),
             Message::Complaints(batch) => self.receive_complaints(batch),
             Message::Reports(reports) => self.receive_reports(reports),
@@ -178,8 +220,19 @@ impl Replica {
             Message::PlainDenial(signed) => self.receive_plain_denial(signed),
             Message::Denial(signed) => self.receive_denial(signed),
             Message::Readiness(batch) => self.receive_readiness(batch),
-        };
-        let verdict = outcome.unwrap_or_else(Verdict::Invalid);
+        }
+    }
+
+    /// Calls `receive` for `message`, and records the result in the sessions.
+    pub(super) fn process_input(
+        &mut self,
+        peer: NodeId,
+        message: &Message,
+        receive: impl FnOnce(&mut Self) -> Outcome,
+    ) -> Verdict {
+        let revision = self.revision;
+        let progress = self.get_progress();
+        let verdict = receive(self).unwrap_or_else(Verdict::Invalid);
         let Some(session) = self.sessions.get_mut(&peer) else { return verdict };
         match &verdict {
             Verdict::Invalid(error) => {
@@ -240,7 +293,7 @@ impl Replica {
     }
 
     /// The first invalid message drops the others. They may be from an earlier pass, and must not cost the peer this one.
-    fn retry_deferred(&mut self, peer: NodeId) {
+    pub(super) fn retry_deferred(&mut self, peer: NodeId) {
         let Some(mut deferred) = self.sessions.get_mut(&peer).map(|session| session.take_deferred()) else { return };
         loop {
             let count = deferred.len();
@@ -295,7 +348,7 @@ impl Replica {
         Ok(Verdict::Accepted)
     }
 
-    fn receive_certificate(&mut self, certificate: &Arc<QuorumCertificate>) -> Outcome {
+    fn receive_certificate(&mut self, peer: NodeId, certificate: &Arc<QuorumCertificate>) -> Outcome {
         if let Err(verdict) = self.check_epoch(certificate.committee_epoch) {
             return Ok(verdict);
         }
@@ -303,11 +356,19 @@ impl Replica {
         if Position::from(block) <= self.get_certified(certificate.phase).into() {
             return Ok(Verdict::Ignored);
         }
-        if !self.tree.contains_block(&block) {
+        let certified_count = self.count_certified_blocks(peer, certificate);
+        if certified_count == 0 && !self.tree.contains_block(&block) {
             return Ok(Verdict::Deferred);
         }
         certificate.verify(&self.context, self.get_committee())?;
         self.check_certified_signatures(certificate);
+        if certified_count > 0 {
+            self.apply_batch(peer, certified_count);
+            // The batch may have failed, or have released messages that advance the certificates.
+            if !self.tree.contains_block(&block) || Position::from(block) <= self.get_certified(Phase::Prepare).into() {
+                return Ok(Verdict::Ignored);
+            }
+        }
         self.apply_certificate(Arc::clone(certificate));
         Ok(Verdict::Accepted)
     }

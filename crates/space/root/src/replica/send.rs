@@ -31,6 +31,8 @@ struct SendLimits {
     sends_chunks: bool,
     /// See [`Replica::is_pass_direct`].
     is_direct: bool,
+    /// See [`Replica::is_session_packed`].
+    is_packed: bool,
 }
 
 impl SendLimits {
@@ -86,8 +88,9 @@ impl Replica {
         let last_budgeted_block =
             (!is_sending_all_blocks || session.summary_received.is_some()).then_some(session.highest_block);
         let sends_chunks = session.summary_received.is_some() || session.has_sent_registry;
-        let (kind, is_direct) = (session.kind?, self.is_pass_direct(peer));
-        let limits = SendLimits { kind, block_streak, budget, last_budgeted_block, sends_chunks, is_direct };
+        let (kind, has_summary) = (session.kind?, session.summary_received.is_some());
+        let (is_direct, is_packed) = (self.is_pass_direct(peer), self.is_session_packed(peer));
+        let limits = SendLimits { kind, block_streak, budget, last_budgeted_block, sends_chunks, is_direct, is_packed };
         let message = self.select_message(&mut knowledge, limits);
         let revision = self.revision;
         let has_new_registry = self.get_final_state().registry.governance_sequence > 0;
@@ -107,8 +110,11 @@ impl Replica {
             }
             None => session.idle_revision = Some(revision),
         }
-        session.knowledge = Some(knowledge);
-        message.map(|message| if is_direct { self.pack_message(message) } else { message })
+        let is_listed = has_summary && kind == SessionKind::Pass;
+        let message =
+            if is_packed { message.map(|message| self.pack_message(message, &knowledge, is_listed)) } else { message };
+        self.sessions.get_mut(&peer)?.knowledge = Some(knowledge);
+        message
     }
 
     pub(super) fn handle_session_timeouts(&mut self) {
@@ -246,6 +252,12 @@ impl Replica {
         if !sends_locks_first && let Some(message) = self.select_complaints(peer, limits, honest_threshold) {
             return Some(message);
         }
+        // The certificate follows its block at once, and spares the peer the signatures in its batch of blocks.
+        if limits.is_packed
+            && let Some(message) = self.select_prepare_certificate(peer)
+        {
+            return Some(message);
+        }
         if limits.block_streak.is_multiple_of(MAX_BLOCK_STREAK)
             && let Some(message) = self.select_votes(peer, limits)
         {
@@ -332,12 +344,8 @@ impl Replica {
         {
             return Some(Message::Certificate(Arc::new(certificate.clone())));
         }
-        if let Some((block, certificate)) = &self.prepare_certificate
-            && peer.progress.certified < Position::from(*block)
-            && peer.has_block(block)
-        {
-            peer.record_certified((*block).into());
-            return Some(Message::Certificate(Arc::clone(certificate)));
+        if let Some(message) = self.select_prepare_certificate(peer) {
+            return Some(message);
         }
         if limits.is_direct || peer.drained_vote_count == Some(self.vote_count) {
             return None;
@@ -355,6 +363,14 @@ impl Replica {
             collect_batch(votes.filter(|vote| !peer.has_vote(vote) && peer.has_block(&vote.statement.block)).copied());
         peer.drained_vote_count = batch.is_none().then_some(self.vote_count);
         batch.map(Message::Votes)
+    }
+
+    fn select_prepare_certificate(&self, peer: &mut Knowledge) -> Option<Message> {
+        let (block, certificate) = self.prepare_certificate.as_ref()?;
+        (peer.progress.certified < Position::from(*block) && peer.has_block(block)).then(|| {
+            peer.record_certified((*block).into());
+            Message::Certificate(Arc::clone(certificate))
+        })
     }
 
     fn select_reports(&self, peer: &Knowledge) -> Option<Message> {

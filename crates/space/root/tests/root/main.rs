@@ -13,6 +13,7 @@ mod membership;
 mod model_check;
 mod network;
 mod overtaken_anchors;
+mod packed_blocks;
 mod quotas;
 mod random_faults;
 mod random_forks;
