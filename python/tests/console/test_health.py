@@ -3,6 +3,7 @@
 import json
 import re
 from collections.abc import Iterator
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -23,6 +24,10 @@ def approve_burn(deployment: Deployment) -> str:
     command_id = deployment.create_client("operator-1").issue_command(1, BURN)
     deployment.create_client("operator-2").approve_command(command_id)
     return command_id
+
+
+def has_heard_pass(page: Page, satellite: str) -> bool:
+    return any(re.search(rf"(?s)\b{satellite}\s+1001\s+.*heard", row) for row in page.list_texts("#passes tbody tr"))
 
 
 def test_show_stopped_satellites_as_silent_with_effect_on_commands(private_deployment: Deployment, page: Page) -> None:
@@ -49,6 +54,8 @@ def test_show_stopped_satellites_as_silent_with_effect_on_commands(private_deplo
         failed_count = sum(number == satellite and "not expected" not in state for number, state in rows)
         assert failed_count <= gauges[f'satellite_failed_passes{{satellite="{satellite}"}}']
     page.expect_text("#summary", "Silent satellites: 3, 4.")
+    for satellite in "12":
+        page.wait_until(partial(has_heard_pass, page, satellite), f"a heard pass of satellite {satellite}")
 
     expected_gauges = {
         "root_voting_satellites": 2,
