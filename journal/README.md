@@ -52,6 +52,7 @@ were not measured with it.
 | | [witness-votes](witness-votes.md) | Cosigned checkpoints instead of the fast path, and how the root still rules on forks |
 | | [endorsed-rulings](endorsed-rulings.md) | Witness votes prove only endorsed checkpoints, so one honest center lets the root rule on every fork |
 | | [endorsing-centers](endorsing-centers.md) | Gateways collect the shares while the anchor is pending, so an absent endorser costs only the second phase |
+| | [endorsement-test](endorsement-test.md) | An independent test: forks were ruled, but a slow or replaced endorser made waits longer than two phases |
 | | [tail-rulings](tail-rulings.md) | Denials that list checkpoints, so that only an undecidable tail stays undecided |
 | | [root-review](root-review.md) | A second reading: a closed log that could grow, and one-way passes that never caught up |
 | | [pass-limit](pass-limit.md) | Why single passes exceeded 200 kB, and what may still exceed it |
