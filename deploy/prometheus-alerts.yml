@@ -61,6 +61,11 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations: { summary: "Center {{ $labels.center }} does not endorse anchors, so hazardous commands can wait twice as long." }
+      - alert: OrbitalEndorsementOmitted
+        expr: orbital_gateway_omitting_proposer > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "Proposer {{ $value }} omits the endorsements of center {{ $labels.center }}, so hazardous commands wait twice as long." }
       - alert: OrbitalBlobMissing
         # Without a WAN, a gateway can also be waiting for a copy that satellites carry.
         expr: orbital_gateway_missing_blobs > 0

@@ -13,16 +13,23 @@ candidates unobtainable, and holds the ranges between the others. Safety still r
 | A field of the anchor | The first design. An anchor would wait for its shares, a relay could strip them unseen by summaries, and an idle log could not be endorsed late. |
 | **A block item that marks the log's last anchor** | Anchors keep their bytes and never wait, so an absent endorser cannot delay the second phase. |
 
-The committee repeats the endorsers' BLS keys, 4 kB for six centers. A ruling then verifies against the committee of its dispute, whatever the
-registry has kept. A share signs the endorsers' epoch too: a rebuilt center may reuse its keys without its records, and its old shares must not count.
+A share signs the endorsers' epoch too: a rebuilt center may reuse its keys without its records, and its old shares must not count.
 
 ## Following the centers
 
-The operation that replaces or closes a center first changed the endorsers itself. But a committee change waits until no active log is disputed, so with
-two disputed logs each `close-epoch` would wait for the other. The change now happens at the end of the first block without such a log, with no item that a
-proposer could omit. Evidence changes nothing: a committee change stops new blocks for two sweeps, and a hacked center could cause that at will.
+The endorsers were first part of the committee, so each change stopped new blocks for two sweeps. An independent tester (a model) measured what that costs after a fork, when
+operators replace the center's validators: the other centers' burns waited up to 7.8 h instead of the 5.1 h of two phases.
 
-**Cost.** `replace-validators`, `add-center`, `close-epoch` and a retirement now have that pause, if they concern an endorser.
+That pause also ensured that all checkpoints which a denial can name share one set. Without it, a checkpoint can be witnessed under the old set in a rival of the changing block.
+
+| Option | Verdict |
+|---|---|
+| Denials skip the old set's checkpoints | Unsafe. The next view can extend the uncertified change with claims, and the ruling would orphan a root-final checkpoint |
+| The same, and no vote for claims above an uncertified change | Sound by reading, but safety would rest on a new voting rule, also after readmissions |
+| **The registry keeps the last sets, and a ruling accepts each** | Safety is untouched. Two sets' checkpoints are linked if an honest center is in both, since its chain does not depend on the set |
+
+The ruling thus needs an honest center that keeps its validators across the change. Replacing the only honest one is like losing its records. A change no longer waits for a dispute.
+Evidence still changes nothing, or a hacked center could cause two-phase waits at will.
 
 ## A ruling of 648 satellites
 

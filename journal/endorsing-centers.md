@@ -10,11 +10,14 @@ slow or lying must never cost more than two phases would, and the work must not 
 | The log's validators hold the anchor for up to 2 s, and attach the endorsement | The first design. Each absent endorser delays every anchor. An idle log has no new anchor for a returning one to sign. |
 | **The anchor is pending at once, and the endorsement is an item of its own** | Collection takes one WAN round trip and a sync, inside the proposer's gathering delay of 3 s. A later endorsement goes into the next block, 20 s on. |
 
-A proposer ends a log's anchor at its endorsement, so a following unendorsed anchor waits one block interval. That, and the slot that a late endorsement takes from
-its center's quota, is all that an endorser can add to two phases. Before an item that can close the log, the proposer takes every anchor.
+**Wrong guess: an endorser can add one block interval at most.** A proposer ended a log's anchor at its endorsement, and a late endorsement paid a slot of the quota and restarted its
+center's interval. That interval doubles as the quota fills. An independent tester (a model) let one endorser answer after 200 s: 38 of 96 burns entered a block up to 880 s later than in two phases, and 8 got their proof up to 0.83 h later.
+
+A block now takes every pending anchor, and a block of late endorsements counts toward no interval or quota. `propose_anchors_at_the_same_times_whether_endorsements_are_late_or_absent` compares both schedules.
+The price is that an endorser which is always slower than the next anchor gives two phases.
 
 A missing endorsement starts no deadline at satellites: a view change takes longer than the phase that it would save. The sequencer's gateways refuse
-a block that omits one. A single proposer, after a view change, can omit them, and no alert says so.
+a block that omits one. A single proposer is named by the gateway, once an anchor whose shares came in time has stayed unendorsed for a minute.
 
 ## Who collects
 
@@ -35,7 +38,16 @@ The endorser runs on a thread of its own, and shares only the disk with consensu
 
 A validator without a record waits for the reports of five peers. At a center's first start that needs six running validators, although its ledger needs five.
 So four suffice if none of them has ever endorsed. A report holds certificates, or one faulty peer could name a size that no head reaches.
-A record from an old backup is not detected, and counts among the center's two faults.
+
+A record from an old backup looks like that of a validator which was stopped, so every start asks the peers.
+
+| Option | Verdict |
+|---|---|
+| Abstain for each log in which a peer is ahead | Not built. A rolling restart under load would cost the center its quorum for two sweeps |
+| Peers remember a counter of each record | Not built. The counter would have to be durable at the peers before each share |
+| **Adopt the peers' links, and abstain only if they do not continue the chain** | A restart costs one round trip. With five reports, an old record is found unless three other signers are faulty or old too |
+
+If all seven are restored together, no peer knows more, and the center counts as faulty.
 
 ## Waits
 

@@ -29,6 +29,7 @@ CASES = {
     "OrbitalValidatorDown": ({"orbital_center_ready_validators": 7, "orbital_center_validators": 7}, "6x900"),
     "OrbitalGatewayDown": ({"orbital_gateway_up": 1}, "0x900"),
     "OrbitalEndorserAbsent": ({"orbital_center_endorsement_missing": 0}, "1x900"),
+    "OrbitalEndorsementOmitted": ({"orbital_gateway_omitting_proposer": 0}, "1001x900"),
     "OrbitalClockOffset": ({"orbital_gateway_max_clock_offset_seconds": 0}, "31x900"),
     "OrbitalBlobMissing": ({"orbital_gateway_missing_blobs": 0}, "1x900"),
     "OrbitalPlanEnding": ({"orbital_gateway_plan_remaining_seconds": 180_000}, "170000x900"),

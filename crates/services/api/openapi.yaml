@@ -845,7 +845,7 @@ components:
         center_alerts:
           type: array
           description: The epochs that need a step of an operator, which `text` names.
-          items: { type: object, required: [log, kind, text], properties: { kind: { enum: [forked, closed, closing, orphaned, endorser-absent] } } }
+          items: { type: object, required: [log, kind, text], properties: { kind: { enum: [forked, closed, closing, orphaned, endorser-absent, endorsement-omitted] } } }
         retired_centers: { type: array, description: Each with its last epoch. Their logs stay readable., items: { type: object, required: [center, epoch] } }
         centers:
           type: array

@@ -42,7 +42,7 @@ pub fn run_scenario_by_day(
     let mut simulation = Simulation::new(scenario, options);
     let registry = &simulation.get_keys().genesis.registry;
     if registry.committee.has_endorsers() {
-        let endorsers = &registry.committee.endorsers;
+        let endorsers = registry.get_endorsers();
         orbital_protocol::Endorsers::new(registry, 0, &Vec::from_iter(endorsers.list_centers()), endorsers.threshold)?;
     }
     for day in 1..=scenario.duration.0 / DAY_MS {

@@ -287,9 +287,13 @@ impl Simulation {
 
     /// Lists the endorsers that the gateway of `center` reports as absent.
     pub fn list_absent_endorsers(&self, center: NodeId) -> Vec<NodeId> {
+        self.get_gateway_warnings(center).absent_endorsers
+    }
+
+    pub fn get_gateway_warnings(&self, center: NodeId) -> gateway::GatewayWarnings {
         let status =
             self.space.get_gateway(center).map(|gateway| gateway.get_status(self.context.get_local_time(center)));
-        status.map(|status| status.warnings.absent_endorsers).unwrap_or_default()
+        status.map(|status| status.warnings).unwrap_or_default()
     }
 
     /// Tests whether an endorser has sent the ranges between the checkpoints of a closed log.
@@ -349,14 +353,16 @@ impl Simulation {
             let Some(replica) = self.get_relay(member.id).map(Relay::get_replica) else { continue };
             // A retired satellite never rejoins, so no unknown lock stands for the one that it has lost.
             let is_retired = head.state.registry.committee.get_keys(member.id).is_none();
-            if !is_retired || !self.get_observer().has_lost_disk(member.id, MissionTime::ZERO..=MissionTime::MAX) {
+            let has_lost_disk = self.get_observer().has_lost_disk(member.id, MissionTime::ZERO..=MissionTime::MAX);
+            if !is_retired || !has_lost_disk {
                 locks.push(replica.get_checkpoint_lock(log));
-                denier_count += usize::from(!replica.has_lost_witness_votes(log));
+                denier_count += usize::from(!(has_lost_disk && replica.has_lost_witness_votes(log)));
             }
         }
         if committee.has_endorsers() {
+            let mut sets = head.state.registry.extensions.endorser_sets.iter();
             return denier_count < committee.get_quorum_size()
-                || !self.ground.has_honest_endorser(&self.context, &committee.endorsers);
+                || !sets.all(|endorsers| self.ground.has_honest_endorser(&self.context, endorsers));
         }
         let has_quorum = |is_on_branch: &dyn Fn(&Checkpoint) -> bool| {
             let supporting_locks = locks.iter().filter(|lock| match lock {

@@ -61,7 +61,7 @@ pub enum FinalityMode {
     /// A witness certificate, which halves the wait. It is off by default, because a forked center and one faulty proposer
     /// can then leave entries contested for good. Enable it only if the wait matters more (`journal/bug-undecided-tail.md`).
     Witness,
-    /// A witness certificate, for the checkpoints that [`Committee::endorsers`] have endorsed. It needs format 4.
+    /// A witness certificate, for the checkpoints that [`Registry::get_endorsers`] have endorsed. It needs format 4.
     Endorsed,
 }
 
@@ -138,7 +138,6 @@ pub struct Committee {
     pub epoch: u32,
     /// It is part of the committee, so that the chain of committees in a proof determines it.
     pub finality: FinalityMode,
-    pub endorsers: Endorsers,
     /// The voters with their voting keys, in strictly ascending order of `id`. The bitmaps of certificates index it.
     pub members: Vec<Satellite>,
     /// The registered keys that do not vote yet, in the same order: those of a new satellite, or the next ones of a member.
@@ -153,14 +152,7 @@ impl Statement for Committee {
 
 impl Committee {
     pub fn new(epoch: u32, finality: FinalityMode, members: Vec<Satellite>) -> Self {
-        Self {
-            epoch,
-            finality,
-            endorsers: Endorsers::default(),
-            members,
-            candidates: Vec::new(),
-            excess_fault_count: 0,
-        }
+        Self { epoch, finality, members, candidates: Vec::new(), excess_fault_count: 0 }
     }
 
     /// Returns whether the fleet saves bytes and work at some cost in waits. With up to 64 voters, it takes about 15 kB of a
@@ -243,8 +235,8 @@ struct CommitteeJson {
     fast_quorum: FastQuorum,
     #[serde(default, skip_serializing_if = "extension::is_default")]
     has_witness_votes: bool,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    endorsers: Option<Endorsers>,
+    #[serde(default, skip_serializing_if = "extension::is_default")]
+    has_endorsers: bool,
     members: Vec<Satellite>,
     #[serde(default, skip_serializing_if = "extension::is_default")]
     candidates: Vec<Satellite>,
@@ -258,7 +250,7 @@ impl From<Committee> for CommitteeJson {
             epoch: committee.epoch,
             fast_quorum: committee.finality.get_fast_quorum(),
             has_witness_votes: committee.has_witness_votes(),
-            endorsers: committee.has_endorsers().then_some(committee.endorsers),
+            has_endorsers: committee.has_endorsers(),
             members: committee.members,
             candidates: committee.candidates,
             excess_fault_count: committee.excess_fault_count,
@@ -270,21 +262,20 @@ impl TryFrom<CommitteeJson> for Committee {
     type Error = &'static str;
 
     fn try_from(json: CommitteeJson) -> Result<Self, Self::Error> {
-        let finality = match (json.has_witness_votes, json.fast_quorum, &json.endorsers) {
-            (false, quorum, None) => quorum.into(),
-            (false, _, Some(_)) => return Err("a committee with endorsers must have has_witness_votes"),
-            (true, FastQuorum::Off, None) => FinalityMode::Witness,
-            (true, FastQuorum::Off, Some(_)) => FinalityMode::Endorsed,
+        let finality = match (json.has_witness_votes, json.fast_quorum, json.has_endorsers) {
+            (false, quorum, false) => quorum.into(),
+            (false, _, true) => return Err("a committee with has_endorsers must have has_witness_votes"),
+            (true, FastQuorum::Off, false) => FinalityMode::Witness,
+            (true, FastQuorum::Off, true) => FinalityMode::Endorsed,
             (true, ..) => return Err("a committee with has_witness_votes must have no fast_quorum"),
         };
-        let CommitteeJson { epoch, endorsers, members, candidates, excess_fault_count, .. } = json;
-        Ok(Self { epoch, finality, endorsers: endorsers.unwrap_or_default(), members, candidates, excess_fault_count })
+        let CommitteeJson { epoch, members, candidates, excess_fault_count, .. } = json;
+        Ok(Self { epoch, finality, members, candidates, excess_fault_count })
     }
 }
 
 /// With two phases and no candidate the encoding is that of the first format. Another mode precedes the member count,
-/// and the candidates precede the epoch, each after [`EXTENSION_MARKER`], which neither of those ever equals. Endorsers
-/// follow the members.
+/// and the candidates precede the epoch, each after [`EXTENSION_MARKER`], which neither of those ever equals.
 impl BorshSerialize for Committee {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         if !self.candidates.is_empty() || self.excess_fault_count != 0 {
@@ -294,11 +285,7 @@ impl BorshSerialize for Committee {
         if self.finality != FinalityMode::TwoPhase {
             BorshSerialize::serialize(&(EXTENSION_MARKER, self.finality), writer)?;
         }
-        BorshSerialize::serialize(&self.members, writer)?;
-        if self.has_endorsers() {
-            BorshSerialize::serialize(&self.endorsers, writer)?;
-        }
-        Ok(())
+        BorshSerialize::serialize(&self.members, writer)
     }
 }
 
@@ -308,10 +295,6 @@ impl BorshDeserialize for Committee {
         let epoch = u32::deserialize_reader(&mut reader)?;
         let (finality, mut reader) = extension::read_extension(&mut reader, "committee")?;
         let members = BorshDeserialize::deserialize_reader(&mut reader)?;
-        let endorsers = match finality {
-            FinalityMode::Endorsed => Endorsers::deserialize_reader(&mut reader)?,
-            _ => Endorsers::default(),
-        };
-        Ok(Self { epoch, finality, endorsers, members, candidates, excess_fault_count })
+        Ok(Self { epoch, finality, members, candidates, excess_fault_count })
     }
 }

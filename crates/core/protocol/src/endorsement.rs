@@ -11,8 +11,10 @@ use std::collections::BTreeMap;
 pub const MAX_ENDORSER_COUNT: usize = 6;
 /// A single center would endorse its own fork.
 pub const MIN_ENDORSER_COUNT: usize = 2;
+/// The registry keeps this many sets of endorsers, and all further ones while a log is disputed.
+const KEPT_ENDORSER_SET_COUNT: usize = 4;
 
-/// The validators of one log. The committee repeats their keys, so an endorsement verifies from the committee alone.
+/// The validators of one log.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Endorser {
@@ -27,11 +29,11 @@ impl Endorser {
     }
 }
 
-/// The endorsing centers of a committee. It has the default value unless the mode is [`FinalityMode::Endorsed`].
+/// A set of endorsing centers.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Endorsers {
-    /// The first committee epoch with these endorsers.
+    /// Counts the earlier sets.
     pub epoch: u32,
     /// In strictly ascending order of center.
     pub members: Vec<Endorser>,
@@ -107,7 +109,7 @@ pub enum EndorsersError {
 }
 
 impl Endorsers {
-    /// Returns the current validators of `centers` as the endorsers from committee `epoch` on.
+    /// Returns the current validators of `centers` as the set with `epoch`.
     pub fn new(registry: &Registry, epoch: u32, centers: &[NodeId], threshold: u8) -> Result<Self, EndorsersError> {
         registry.get_format().require_format(FleetFormat::V4, "endorsing")?;
         let endorser_count = centers.len();
@@ -216,12 +218,12 @@ impl Endorsers {
 
     /// Checks the endorsers of a genesis with `registry`.
     pub(crate) fn check_genesis(registry: &Registry) -> Result<(), EndorsersError> {
-        let endorsers = &registry.committee.endorsers;
-        let mut expected = Self::default();
+        let endorsers = registry.get_endorsers();
+        let mut expected = Vec::new();
         if registry.committee.has_endorsers() {
-            expected = Self::new(registry, 0, &Vec::from_iter(endorsers.list_centers()), endorsers.threshold)?;
+            expected.push(Self::new(registry, 0, &Vec::from_iter(endorsers.list_centers()), endorsers.threshold)?);
         }
-        (*endorsers == expected).then_some(()).ok_or(EndorsersError::InvalidGenesis)
+        (registry.extensions.endorser_sets == expected).then_some(()).ok_or(EndorsersError::InvalidGenesis)
     }
 
     fn check_threshold(&self, signers: &Bitmap) -> Result<(), EndorsementError> {
@@ -246,8 +248,11 @@ impl Endorsers {
     }
 
     /// Returns the endorsers that follow these in `state`, unless they are the same. A center keeps its seat until its
-    /// current log closes, also if evidence has closed it: a fork must not cost the other centers a committee change.
-    fn compute_successor(&self, state: &RootState, epoch: u32) -> Option<Self> {
+    /// current log closes, also if evidence has closed it: a hacked center must not be able to change the set.
+    fn compute_successor(&self, state: &RootState) -> Option<Self> {
+        if self.members.is_empty() {
+            return None;
+        }
         let get_status = |log: &LogId| state.chain.logs.get(log).map(|state| &state.status);
         let (mut logs, other_logs): (Vec<_>, Vec<_>) = list_current_logs(&state.registry)
             .filter(|log| get_status(log).is_some_and(|status| *status != EpochStatus::Closed))
@@ -262,7 +267,7 @@ impl Endorsers {
         }
         let absent_count = self.members.len() - usize::from(self.threshold);
         Some(Self {
-            epoch,
+            epoch: self.epoch + 1,
             threshold: convert_count(logs.len().saturating_sub(absent_count).max(logs.len() / 2 + 1)),
             members: create_members(&state.registry, logs),
             excluded_logs: self.excluded_logs.clone(),
@@ -299,7 +304,7 @@ impl RootState {
     /// Marks the last anchor of an undisputed log as endorsed.
     pub fn apply_endorsement(&mut self, context: &CryptoContext, endorsement: &Endorsement) -> Result<(), StateError> {
         let next = self.compute_endorsed_state(endorsement)?;
-        self.registry.committee.endorsers.verify_endorsement(context, endorsement)?;
+        self.registry.get_endorsers().verify_endorsement(context, endorsement)?;
         self.chain.logs.insert(endorsement.get_checkpoint().log, next);
         Ok(())
     }
@@ -307,7 +312,7 @@ impl RootState {
     /// Like [`Self::apply_endorsement`], for an endorsement whose signers and signature the caller has verified.
     pub fn apply_verified_endorsement(&mut self, endorsement: &Endorsement) -> Result<(), StateError> {
         let next = self.compute_endorsed_state(endorsement)?;
-        self.registry.committee.endorsers.check_epoch(&endorsement.statement)?;
+        self.registry.get_endorsers().check_epoch(&endorsement.statement)?;
         self.chain.logs.insert(endorsement.get_checkpoint().log, next);
         Ok(())
     }
@@ -322,19 +327,44 @@ impl RootState {
         Ok(LogState { is_endorsed: true, ..state.clone() })
     }
 
-    /// Ends the state of a block of `committee_epoch`: the endorsers follow the centers that governance has added,
-    /// replaced, closed or retired.
+    /// Lets the endorsers follow the centers that an operation has added, replaced, closed or retired.
     ///
-    /// That is a committee change, so it waits until no active log is disputed. The operation itself must not wait, since
-    /// it may be the one that ends a dispute.
-    pub fn finish_block(&mut self, committee_epoch: u32) {
-        let committee = &self.registry.committee;
-        if !committee.has_endorsers() || self.list_active_disputes().next().is_some() {
-            return;
+    /// That is no committee change, so the root goes on. The new endorsers sign once they have a final head with their set,
+    /// and the entries until then take two phases.
+    pub(crate) fn update_endorsers(&mut self) {
+        let successor = self.registry.get_endorsers().compute_successor(self);
+        let set_count = self.registry.extensions.endorser_sets.len() + usize::from(successor.is_some());
+        let has_dispute = self.chain.logs.values().any(LogState::is_disputed);
+        let obsolete_count = if has_dispute { 0 } else { set_count.saturating_sub(KEPT_ENDORSER_SET_COUNT) };
+        if successor.is_some() || obsolete_count > 0 {
+            let mut registry = Registry::clone(&self.registry);
+            registry.extensions.endorser_sets.extend(successor);
+            registry.extensions.endorser_sets.drain(..obsolete_count);
+            self.registry = Hashed::new(registry);
         }
-        let epoch = committee_epoch + 1;
-        let Some(endorsers) = committee.endorsers.compute_successor(self, epoch) else { return };
-        let committee = Committee { epoch, endorsers, ..Committee::clone(committee) };
-        self.registry = Hashed::new(Registry { committee: Hashed::new(committee), ..Registry::clone(&self.registry) });
+    }
+}
+
+impl Registry {
+    /// Returns the endorsers of new anchors. They have no member unless the mode is [`FinalityMode::Endorsed`].
+    pub fn get_endorsers(&self) -> &Endorsers {
+        static NONE: Endorsers = Endorsers { epoch: 0, members: Vec::new(), threshold: 0, excluded_logs: Vec::new() };
+        self.extensions.endorser_sets.last().filter(|_| self.committee.has_endorsers()).unwrap_or(&NONE)
+    }
+
+    /// Returns the [`Endorsers::epoch`] of the next set.
+    pub fn get_next_endorsers_epoch(&self) -> u32 {
+        self.extensions.endorser_sets.last().map_or(0, |endorsers| endorsers.epoch + 1)
+    }
+
+    /// Accepts former endorsers too, since a checkpoint that they have endorsed can be root-final beyond a dispute.
+    pub(crate) fn verify_past_endorsement(
+        &self,
+        context: &CryptoContext,
+        endorsement: &Endorsement,
+    ) -> Result<(), EndorsementError> {
+        let mut sets = self.extensions.endorser_sets.iter();
+        let endorsers = sets.find(|endorsers| endorsers.epoch == endorsement.statement.endorsers_epoch);
+        endorsers.unwrap_or(self.get_endorsers()).verify_endorsement(context, endorsement)
     }
 }

@@ -12,11 +12,12 @@ pub enum ToEndorser {
     Closing(SignedGovernance),
 }
 
-impl Committee {
+impl Registry {
     /// Returns whether witness votes can prove a new anchor while `absent_count` of the endorsers do not sign.
     pub fn can_witness_without(&self, absent_count: usize) -> bool {
-        let Endorsers { members, threshold, .. } = &self.endorsers;
-        self.has_witness_votes() && self.can_witness_anchor(absent_count + usize::from(*threshold) <= members.len())
+        let Endorsers { members, threshold, .. } = self.get_endorsers();
+        self.committee.has_witness_votes()
+            && self.committee.can_witness_anchor(absent_count + usize::from(*threshold) <= members.len())
     }
 }
 

@@ -62,6 +62,8 @@ define_extensions! {
     /// The current XTCE dictionary, then former ones. Only gateways store them, and no rule depends on their content.
     2 => dictionaries: Vec<BlobId>,
     3 => format: FleetFormat,
+    /// The newest sets of endorsers, oldest first. A ruling accepts the endorsements of each.
+    5 => endorser_sets: Vec<Endorsers>,
 }
 
 pub const MAX_DICTIONARY_COUNT: usize = 16;

@@ -147,7 +147,7 @@ impl FleetSpec {
         if registry.committee.has_endorsers() {
             let mut endorsers = Endorsers::select_for_genesis(&registry);
             endorsers.threshold = self.endorsement_threshold.unwrap_or(endorsers.threshold);
-            registry.committee = Hashed::new(Committee { endorsers, ..Committee::clone(&registry.committee) });
+            registry.extensions.endorser_sets.push(endorsers);
         }
         Ok(Genesis {
             format_version: GENESIS_FORMAT_VERSION,

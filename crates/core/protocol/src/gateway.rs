@@ -188,19 +188,14 @@ pub struct GatewayStatus {
     pub warnings: GatewayWarnings,
 }
 
-impl GatewayStatus {
-    /// Returns the sweeps that a new entry of the gateway's center needs under `committee`.
-    pub fn count_phases(&self, committee: &crate::Committee) -> usize {
-        if committee.can_witness_without(self.warnings.absent_endorsers.len()) { 1 } else { 2 }
-    }
-}
-
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize)]
 pub struct GatewayWarnings {
     /// The satellites that it cannot command, because their last transmissions had another version.
     pub version_mismatches: Vec<VersionMismatch>,
     /// The endorsing centers whose shares for its center's newest anchor are overdue.
     pub absent_endorsers: Vec<NodeId>,
+    /// The single proposer whose blocks hold its center's anchors without their endorsements.
+    pub omitting_proposer: Option<NodeId>,
 }
 
 /// Empty lists at the end are omitted, so that a client of a96668e5 decodes the status of a fleet without endorsers.
@@ -209,7 +204,9 @@ impl BorshSerialize for GatewayWarnings {
         if *self != Self::default() {
             BorshSerialize::serialize(&self.version_mismatches, writer)?;
         }
-        crate::codec::serialize_suffix(&self.absent_endorsers, writer)
+        let has_suffix = !self.absent_endorsers.is_empty() || self.omitting_proposer.is_some();
+        let suffix = has_suffix.then_some((&self.absent_endorsers, self.omitting_proposer));
+        suffix.map_or(Ok(()), |suffix| BorshSerialize::serialize(&suffix, writer))
     }
 }
 
@@ -222,8 +219,10 @@ impl BorshDeserialize for GatewayWarnings {
         }
         let mut rest = bytes.as_slice();
         let version_mismatches = BorshDeserialize::deserialize_reader(&mut rest)?;
-        let warnings = Self { version_mismatches, absent_endorsers: crate::codec::deserialize_suffix(&mut rest)? };
-        if warnings == Self::default() {
+        let (absent_endorsers, omitting_proposer) =
+            if rest.is_empty() { Default::default() } else { borsh::from_slice(rest)? };
+        let warnings = Self { version_mismatches, absent_endorsers, omitting_proposer };
+        if crate::codec::encode(&warnings) != bytes {
             return Err(borsh::io::Error::new(borsh::io::ErrorKind::InvalidData, "empty warnings must be omitted"));
         }
         Ok(warnings)

@@ -53,9 +53,7 @@ impl Genesis {
     pub fn validate(&self, scheme: &dyn SignatureScheme) -> Result<(), GenesisError> {
         let committee = &self.registry.committee;
         let first_committee = Committee::new(0, committee.finality, committee.members.clone());
-        if **committee != (Committee { endorsers: committee.endorsers.clone(), ..first_committee })
-            || self.registry.centers.values().any(|center| center.epochs.len() != 1)
-        {
+        if **committee != first_committee || self.registry.centers.values().any(|center| center.epochs.len() != 1) {
             return Err(GenesisError::InvalidEpoch);
         }
         if self.registry.extensions.governance != GovernanceHistory::default() {

@@ -91,7 +91,7 @@ pub enum GovernanceAction {
     EnableFormat {
         format: FleetFormat,
     },
-    /// Starts a committee epoch with [`FinalityMode::Endorsed`], in which `threshold` of `centers` endorse a checkpoint.
+    /// Selects [`FinalityMode::Endorsed`], in which `threshold` of `centers` endorse a checkpoint.
     SetEndorsers {
         centers: Vec<NodeId>,
         threshold: u8,
@@ -363,13 +363,13 @@ impl Draft {
             GovernanceAction::EnableWitnessVotes {} => self.set_finality(FinalityMode::Witness)?,
             GovernanceAction::EnableFormat { format } => self.registry.raise_format(format)?,
             GovernanceAction::SetEndorsers { centers, threshold } => {
-                self.committee.endorsers =
-                    Endorsers::new(&self.registry, self.committee.epoch + 1, &centers, threshold)?;
+                let epoch = self.registry.get_next_endorsers_epoch();
+                let endorsers = Endorsers::new(&self.registry, epoch, &centers, threshold)?;
+                self.registry.extensions.endorser_sets.push(endorsers);
                 self.committee.finality = FinalityMode::Endorsed;
             }
             GovernanceAction::DisableWitnessVotes {} => {
                 self.registry.get_format().require_format(FleetFormat::V4, "disabling witness votes")?;
-                self.committee.endorsers = Endorsers::default();
                 self.committee.finality = FinalityMode::TwoPhase;
             }
             GovernanceAction::ConfirmLocks { .. } => {

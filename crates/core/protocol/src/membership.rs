@@ -205,19 +205,22 @@ impl Registry {
         self.committee.list_satellites().into_iter().map(|satellite| satellite.id).collect()
     }
 
-    /// Returns whether the registries differ only by admissions and endorsers, which also change without an operation.
+    /// Returns whether the registries differ only by admissions and endorsers, which depend on more than the operations.
     pub fn is_equal_except_admissions(&self, other: &Self) -> bool {
         self.governance_sequence == other.governance_sequence && self.erase_admissions() == other.erase_admissions()
     }
 
     /// Returns the registry as it follows from the governance operations alone. In format 4, every satellite is then a
-    /// member, the committee epoch is 0, and the endorsers have their default value.
+    /// member, the committee epoch is 0, and there is no set of endorsers.
     pub(crate) fn erase_admissions(&self) -> Self {
         if self.get_format() == FleetFormat::V3 {
             return self.clone();
         }
         let members = self.committee.list_satellites().into_iter().cloned().collect();
-        Self { committee: Hashed::new(Committee::new(0, self.committee.finality, members)), ..self.clone() }
+        let committee = Hashed::new(Committee::new(0, self.committee.finality, members));
+        let mut registry = Self { committee, ..self.clone() };
+        registry.extensions.endorser_sets.clear();
+        registry
     }
 }
 

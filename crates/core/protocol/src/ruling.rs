@@ -22,14 +22,8 @@ impl EndorsedAnchor {
         self.anchor.get_checkpoint()
     }
 
-    /// Checks that the anchor extends `log` in `state`, and that `endorsers` have endorsed it. Returns its frontier.
-    pub fn verify(
-        &self,
-        context: &CryptoContext,
-        state: &RootState,
-        log: LogId,
-        endorsers: &Endorsers,
-    ) -> Result<CompactRange, StateError> {
+    /// Checks that the anchor extends `log` in `state`, and that it is endorsed. Returns its frontier.
+    pub fn verify(&self, context: &CryptoContext, state: &RootState, log: LogId) -> Result<CompactRange, StateError> {
         let (log_state, validators) = state.get_log(log)?;
         let checkpoint = self.get_checkpoint();
         if checkpoint.log != log
@@ -40,7 +34,7 @@ impl EndorsedAnchor {
         }
         let frontier = self.anchor.extend_frontier(&log_state.frontier)?;
         self.anchor.certificate.verify(context, validators)?;
-        endorsers.verify_endorsement(context, &self.endorsement)?;
+        state.registry.verify_past_endorsement(context, &self.endorsement)?;
         Ok(frontier)
     }
 }
@@ -198,7 +192,7 @@ impl RootState {
 
         let mut ruled = LogState { dispute: Dispute::Ruled, ..state.clone() };
         if let Some(kept) = &ruling.kept {
-            ruled.frontier = kept.verify(context, self, log, &committee.endorsers)?;
+            ruled.frontier = kept.verify(context, self, log)?;
             ruled.certificate = Some(kept.anchor.certificate.clone());
         }
         let next = if denial_count >= committee.get_quorum_size() {

@@ -387,13 +387,14 @@ impl RootState {
         governance: &SignedGovernance,
     ) -> Result<(), StateError> {
         governance.verify(context, &self.registry.governance_keys)?;
-        let next = governance.operation.consume(&*context.scheme, self, self.get_height())?;
+        let mut next = governance.operation.consume(&*context.scheme, self, self.get_height())?;
         // The next committee holds no locks. The operation stays pending, so this is no `GovernanceError`.
         if next.registry.committee != self.registry.committee
             && let Some((log, _)) = next.list_active_disputes().next()
         {
             return Err(DisputeError::CommitteeChange(log).into());
         }
+        next.update_endorsers();
         *self = next;
         Ok(())
     }

@@ -27,7 +27,7 @@ fn create_view(size: u64) -> FillerLog {
 }
 
 fn get_endorsers(head: &RootSnapshot) -> &Endorsers {
-    &head.state.registry.committee.endorsers
+    head.state.registry.get_endorsers()
 }
 
 fn list_logs(head: &RootSnapshot) -> Vec<LogId> {
@@ -52,7 +52,7 @@ fn finalize_actions(fleet: &TestFleet, head: &RootSnapshot, actions: Vec<Governa
 #[test]
 fn verify_only_a_quorum_of_each_of_threshold_centers() {
     let fleet = TestFleet::create_standard(&create_spec(3));
-    let all = &fleet.genesis.registry.committee.endorsers;
+    let all = fleet.genesis.registry.get_endorsers();
     let majority = Endorsers { threshold: 2, ..all.clone() };
     let checkpoint = Checkpoint::read(&create_view(5), LOG, 5).unwrap();
     let mut shares =
@@ -138,7 +138,7 @@ fn switch_between_all_modes_and_keep_earlier_proofs() {
         verifier.verify_snapshot(&head).unwrap();
         assert_eq!(plain_anchor.verify(&verifier, &head.state.registry), Ok(()));
     }
-    assert_eq!(get_endorsers(&head).epoch, 3);
+    assert_eq!(get_endorsers(&head).epoch, 1);
 }
 
 #[test]
@@ -161,7 +161,9 @@ fn refuse_invalid_endorsers() {
     let with_endorsers = |spec: &FleetSpec| {
         let genesis = fleet.fleet.create_genesis(spec);
         let committee = fleet.genesis.registry.committee.clone();
-        Genesis { registry: Hashed::new(Registry { committee, ..Registry::clone(&genesis.registry) }), ..genesis }
+        let mut registry = Registry { committee, ..Registry::clone(&genesis.registry) };
+        registry.extensions.endorser_sets = fleet.genesis.registry.extensions.endorser_sets.clone();
+        Genesis { registry: Hashed::new(registry), ..genesis }
     };
     let previous_format = with_endorsers(&FleetSpec { format: FleetFormat::V3, ..create_spec(7) });
     assert!(matches!(previous_format.validate(scheme), Err(GenesisError::Endorsers(EndorsersError::Format(_)))));
@@ -176,7 +178,7 @@ fn follow_replaced_closed_and_retired_centers_with_six_endorsers() {
     let (fleet, head) = create_fleet(7);
     assert_eq!(list_logs(&head), [0, 1, 2, 3, 4, 5].map(|index| get_log(index, 0)));
     let head = finalize_actions(&fleet, &head, vec![create_replacement(&fleet, get_log(6, 1))]);
-    assert_eq!(head.state.registry.committee.epoch, 0, "the center is no endorser");
+    assert_eq!(get_endorsers(&head).epoch, 0, "the center is no endorser");
     let head = finalize_actions(&fleet, &head, vec![create_replacement(&fleet, get_log(0, 1))]);
     assert_eq!((list_logs(&head)[0], get_endorsers(&head).epoch), (get_log(0, 1), 1));
     let head = finalize_actions(&fleet, &head, vec![CloseEpoch { log: get_log(1, 0) }]);
@@ -184,6 +186,7 @@ fn follow_replaced_closed_and_retired_centers_with_six_endorsers() {
     let retirement = head.state.registry.create_retirement_actions(&*fleet.context.scheme, LOG.center).unwrap();
     let head = finalize_actions(&fleet, &head, retirement);
     assert_eq!((list_logs(&head).len(), get_endorsers(&head).threshold), (5, 5));
+    assert_eq!(head.state.registry.committee.epoch, 0, "a change of the endorsers has paused the root");
 }
 
 #[test]
@@ -200,19 +203,28 @@ fn add_a_center_and_keep_an_excluded_one_out_until_it_is_rebuilt() {
     assert_eq!((list_logs(&head)[0], get_endorsers(&head).threshold), (get_log(0, 1), 4));
 }
 
-/// If each closing waited for the other dispute, as a committee change does, neither would ever apply.
 #[test]
-fn close_two_disputed_logs_in_turn_and_then_change_the_endorsers() {
-    let (fleet, head) = create_fleet(4);
-    let logs = [get_log(0, 0), get_log(1, 0)];
-    let head = fleet.finalize_block(&head, |state| {
-        for log in logs {
-            let claims = Claims::new(log, [fleet.sign_anchor(&create_view(1), log, 0, 1..=5).certificate]);
-            state.apply_claims(&fleet.context, &claims).unwrap();
-        }
-    });
-    let head = finalize_actions(&fleet, &head, vec![CloseEpoch { log: logs[0] }]);
-    assert_eq!(head.state.registry.committee.epoch, 0);
-    let head = finalize_actions(&fleet, &head, vec![CloseEpoch { log: logs[1] }]);
-    assert_eq!(list_logs(&head), [get_log(2, 0), get_log(3, 0)]);
+fn keep_former_endorsers_for_the_ruling_of_a_dispute() {
+    let (fleet, mut head) = create_fleet(4);
+    let list_epochs = |head: &RootSnapshot| {
+        Vec::from_iter(head.state.registry.extensions.endorser_sets.iter().map(|endorsers| endorsers.epoch))
+    };
+    let change_endorsers = |head: &mut RootSnapshot, change_count| {
+        (0..change_count).for_each(|_| *head = finalize_actions(&fleet, head, vec![create_selection(&[1, 2], 2)]));
+    };
+    let anchor = fleet.sign_anchor(&create_view(1), LOG, 0, 1..=5);
+    let endorse_anchor = |head: &RootSnapshot| EndorsedAnchor {
+        endorsement: fleet.sign_endorsement(get_endorsers(head), *anchor.get_checkpoint()),
+        anchor: anchor.clone(),
+    };
+    let dropped = endorse_anchor(&head);
+    change_endorsers(&mut head, 4);
+    assert_eq!(list_epochs(&head), [1, 2, 3, 4]);
+    let former = endorse_anchor(&head);
+    head = fleet.close_disputed_log(&head, &create_view(1), LOG);
+    change_endorsers(&mut head, 4);
+    assert_eq!(list_epochs(&head), Vec::from_iter(1..=8));
+    assert!(former.verify(&fleet.context, &head.state, LOG).is_ok());
+    let expected = EndorsementError::WrongEpoch { epoch: 0, expected_epoch: 8 };
+    assert_eq!(dropped.verify(&fleet.context, &head.state, LOG), Err(expected.into()));
 }

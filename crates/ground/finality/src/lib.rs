@@ -32,7 +32,8 @@ mod tables;
 pub use command_index::{CommandHistory, CommandIndex};
 pub use commands::{CancellationUsage, MAX_OPEN_CANCELLATION_BYTES, MAX_OPEN_COMMANDS_PER_AUTHOR};
 pub use endorser::{
-    ENDORSEMENT_BURST_COUNT, EndorsementRecord, EndorsementSigner, EndorserEffects, EndorserMessage, MAX_CHAIN_LENGTH,
+    ENDORSEMENT_BURST_COUNT, EndorsementRecord, EndorsementSigner, EndorserEffects, EndorserMessage, EndorserReport,
+    MAX_CHAIN_LENGTH,
 };
 pub use machine::{AnchorLimit, BranchStatus, Effects, Finality, FinalityError, PeerMessage};
 pub use operations::PendingOperations;

@@ -469,7 +469,7 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
     /// Call it before the epochs follow the root.
     fn poll_endorsement_stage(&mut self) {
         let head = &self.root.snapshot;
-        let endorsers_epoch = |head: &RootSnapshot| head.state.registry.committee.endorsers.epoch;
+        let endorsers_epoch = |head: &RootSnapshot| head.state.registry.get_endorsers().epoch;
         // A new endorser asks for its peers' reports before the first request. Any other head can wait for an input.
         if head.state.registry.committee.has_endorsers()
             && self.view.as_ref().is_none_or(|view| endorsers_epoch(&view.snapshot) != endorsers_epoch(head))

@@ -23,6 +23,8 @@ pub(crate) enum AlertKind {
     Orphaned,
     /// A gateway lacks the endorsement of the epoch's validators.
     EndorserAbsent,
+    /// The root's blocks hold the epoch's anchors without their endorsements.
+    EndorsementOmitted,
 }
 
 #[derive(Debug, Serialize)]
@@ -52,16 +54,22 @@ impl CenterAlert {
             AlertKind::EndorserAbsent => {
                 "does not endorse anchors, which can double the wait of commands. Restore it, or submit `set-endorsers`".into()
             }
+            AlertKind::EndorsementOmitted => {
+                "has endorsements that the root's proposer omits, which doubles the wait of commands. Restore the sequencer".into()
+            }
         };
         Self { log, kind, text: format!("Epoch {epoch} of center {center} {description}.") }
     }
 }
 
-pub(crate) fn list_endorser_alerts(endorsers: &Endorsers, gateways: &[&gateway::GatewayStatus]) -> Vec<CenterAlert> {
+pub(crate) fn list_endorser_alerts(registry: &Registry, gateways: &[&gateway::GatewayStatus]) -> Vec<CenterAlert> {
     let is_absent =
         |log: &LogId| gateways.iter().any(|gateway| gateway.warnings.absent_endorsers.contains(&log.center));
-    let logs = endorsers.members.iter().map(|member| member.log);
-    logs.filter(is_absent).map(|log| CenterAlert::new(log, AlertKind::EndorserAbsent)).collect()
+    let logs = registry.get_endorsers().members.iter().map(|member| member.log);
+    let absences = logs.filter(is_absent).map(|log| CenterAlert::new(log, AlertKind::EndorserAbsent));
+    let reporters = gateways.iter().filter(|gateway| gateway.warnings.omitting_proposer.is_some());
+    let omitted_logs = reporters.filter_map(|gateway| registry.get_current_log(gateway.center));
+    absences.chain(omitted_logs.map(|log| CenterAlert::new(log, AlertKind::EndorsementOmitted))).collect()
 }
 
 /// Remembers the leaves that it has read, which are a log's first and a closed log's last.

@@ -122,6 +122,11 @@ const GATEWAY_METRICS: &[Metric<GatewayStatus>] = &[
     ("gateway_unproven_entries", "Uplinks and outcomes that are not proven root-final", |gateway| {
         Some(gateway.unproven_entry_count.into())
     }),
+    (
+        "gateway_omitting_proposer",
+        "The node number of the proposer that omits the center's endorsements, or 0",
+        |gateway| Some(gateway.warnings.omitting_proposer.map_or(0, |proposer| proposer.0.into())),
+    ),
 ];
 
 const ENDORSER_METRICS: &[Metric<u64>] =

@@ -178,7 +178,7 @@ pub(crate) async fn refresh_overview(state: Arc<ServerState>) {
         let logs = head.state.chain.logs.keys().filter(|log| state.centers.contains(&log.center));
         let forks = logs.filter_map(|log| fork_monitor.describe_fork(&state.client, *log)).collect();
         let gateways = Vec::from_iter(centers.iter().flatten().filter_map(|center| center.gateway.as_ref()));
-        let endorser_alerts = list_endorser_alerts(&head.state.registry.committee.endorsers, &gateways);
+        let endorser_alerts = list_endorser_alerts(&head.state.registry, &gateways);
         state.fleet_report.send_replace(Some(Arc::new(FleetReport {
             start_time,
             centers: add_mirror_reports(&head, centers.into_iter().flatten().collect()),

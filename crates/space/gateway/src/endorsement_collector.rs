@@ -6,7 +6,7 @@
 use crate::ValidatorMessage;
 use orbital_merkle::CompactRange;
 use orbital_protocol::*;
-use orbital_root::{Item, Replica};
+use orbital_root::{Item, Proposer, Replica};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
@@ -18,6 +18,8 @@ const MAX_RETRY_DELAY_MS: u64 = 300_000;
 const BACKUP_COLLECTOR_COUNT: usize = 2;
 /// A backup starts after this fraction of the timeout, which leaves it time before the anchor's block is cut.
 const BACKUP_DELAY_DIVISOR: u64 = 4;
+/// An honest proposer includes a late endorsement within this time, and one further share timeout.
+const OMISSION_TIMEOUT_MS: u64 = 60_000;
 /// Shares count for this many of a log's newest anchors, since a slow endorser may always be some anchors behind.
 const MAX_REQUEST_COUNT: usize = 8;
 
@@ -49,6 +51,10 @@ pub(crate) struct EndorsementCollector {
     collections: BTreeMap<LogId, Collection>,
     /// Since when each center has owed shares for an anchor of the own center.
     request_times: BTreeMap<NodeId, MissionTime>,
+    /// The log and size of the own center's newest anchor whose endorsement may have missed its block.
+    last_late_anchor: Option<(LogId, u64)>,
+    /// The single proposer that has left a later anchor unendorsed in the tip, and since when.
+    omission: Option<(NodeId, MissionTime)>,
     /// The logs whose pending evidence or closing the endorsers have been sent.
     stopped_logs: BTreeSet<LogId>,
     messages: Vec<ValidatorMessage>,
@@ -63,6 +69,8 @@ impl EndorsementCollector {
             endorsers_epoch: 0,
             collections: BTreeMap::new(),
             request_times: BTreeMap::new(),
+            last_late_anchor: None,
+            omission: None,
             stopped_logs: BTreeSet::new(),
             messages: Vec::new(),
         }
@@ -78,16 +86,23 @@ impl EndorsementCollector {
         overdue.map(|(center, _)| *center).collect()
     }
 
+    /// Returns the single proposer that omits endorsements of the own center. The sequencer's gateways refuse that.
+    pub fn get_omitting_proposer(&self, now: MissionTime) -> Option<NodeId> {
+        let (proposer, start) = self.omission?;
+        (now.get_ms_since(start) >= OMISSION_TIMEOUT_MS + self.timeout_ms).then_some(proposer)
+    }
+
     /// Follows the anchors, evidence and closings in `replica`, and returns the messages that are due.
     pub fn poll_messages(&mut self, now: MissionTime, replica: &Replica) -> Vec<ValidatorMessage> {
         let state = replica.get_final_state();
         let committee = &state.registry.committee;
-        let endorsers = &committee.endorsers;
+        let endorsers = state.registry.get_endorsers();
         if !committee.has_endorsers() || endorsers.epoch != self.endorsers_epoch {
             self.endorsers_epoch = endorsers.epoch;
             self.collections.clear();
             self.request_times.clear();
             self.stopped_logs.clear();
+            self.omission = None;
         }
         if !committee.has_endorsers() {
             return Vec::new();
@@ -107,12 +122,38 @@ impl EndorsementCollector {
         if !self.collections.keys().any(|log| log.center == self.center) {
             self.request_times.clear();
         }
+        self.update_omission(now, replica);
         std::mem::take(&mut self.messages)
+    }
+
+    fn update_omission(&mut self, now: MissionTime, replica: &Replica) {
+        let (registry, tip) = (&replica.get_final_state().registry, replica.get_tip().state);
+        let mut own_logs = self.collections.keys().filter(|log| log.center == self.center);
+        let Some(&log) = own_logs.next_back() else {
+            self.omission = None;
+            return;
+        };
+        if !registry.can_witness_without(self.list_absent_endorsers(now).len())
+            || tip.registry.get_endorsers() != registry.get_endorsers()
+        {
+            self.last_late_anchor =
+                replica.get_newest_certificate(log).map(|newest| (log, newest.statement.checkpoint.size));
+        }
+        let is_omitted = tip.chain.logs.get(&log).is_some_and(|state| {
+            let size = state.get_cosigned_certificate().map(|anchor| anchor.statement.checkpoint.size);
+            !state.is_endorsed && size.map(|size| (log, size)) > self.last_late_anchor
+        });
+        self.omission = match replica.get_proposer() {
+            Proposer::Node(proposer) if is_omitted => {
+                self.omission.filter(|(known, start)| *known == proposer && *start <= now).or(Some((proposer, now)))
+            }
+            _ => None,
+        };
     }
 
     /// Returns what a validator of `center` may have missed. A returning endorser thus signs the newest anchors at once.
     pub fn list_initial_messages(&self, replica: &Replica, center: NodeId) -> Vec<FromGateway> {
-        let endorsers = &replica.get_final_state().registry.committee.endorsers;
+        let endorsers = replica.get_final_state().registry.get_endorsers();
         let Some(member) = endorsers.members.iter().find(|member| member.log.center == center) else {
             return Vec::new();
         };
@@ -130,27 +171,23 @@ impl EndorsementCollector {
         (endorser, validator): (LogId, ValidatorId),
         answer: FromEndorser,
     ) {
-        let committee = replica.get_final_state().registry.committee.clone();
-        let Some(member) = committee.endorsers.get_member(endorser) else { return };
+        let registry = replica.get_final_state().registry.clone();
+        let endorsers = registry.get_endorsers();
+        let Some(member) = endorsers.get_member(endorser) else { return };
         match answer {
             FromEndorser::Share { statement, signature } => {
                 let EndorsementStatement { endorsers_epoch, checkpoint } = statement;
                 let collection = self.collections.get_mut(&checkpoint.log);
-                let Some(collection) = collection.filter(|_| endorsers_epoch == committee.endorsers.epoch) else {
+                let Some(collection) = collection.filter(|_| endorsers_epoch == endorsers.epoch) else {
                     return;
                 };
                 let mut requests = collection.requests.iter_mut();
                 let Some(request) = requests.find(|request| *request.get_checkpoint() == checkpoint) else { return };
                 let context = replica.get_context();
-                if !request.add_share(
-                    context,
-                    &committee.endorsers,
-                    member,
-                    EndorsementShare { endorser, validator, signature },
-                ) {
+                if !request.add_share(context, endorsers, member, EndorsementShare { endorser, validator, signature }) {
                     return;
                 }
-                let endorsement = request.aggregate_shares(context, &committee.endorsers);
+                let endorsement = request.aggregate_shares(context, endorsers);
                 if checkpoint.log.center == self.center {
                     self.request_times.remove(&endorser.center);
                 }
@@ -166,7 +203,7 @@ impl EndorsementCollector {
 
     fn send_stop_notices(&mut self, replica: &Replica) {
         let previous_logs = std::mem::take(&mut self.stopped_logs);
-        let endorsers = &replica.get_final_state().registry.committee.endorsers;
+        let endorsers = replica.get_final_state().registry.get_endorsers();
         for (log, notice) in list_stop_notices(replica) {
             // The other gateways are left out only to keep the messages few.
             let is_collector = log.center == self.center || is_backup_collector(endorsers, self.center, log.center);
@@ -199,6 +236,10 @@ impl EndorsementCollector {
         if collection.requests.back().is_some_and(is_newest) {
             return;
         }
+        let size = certificate.statement.checkpoint.size;
+        if !is_backup && size <= replica.get_tip().state.get_log_size(log) {
+            self.last_late_anchor = Some((log, size));
+        }
         collection.requests.retain(|request| !is_newest(request));
         if collection.requests.len() == MAX_REQUEST_COUNT {
             collection.requests.pop_front();
@@ -217,7 +258,7 @@ impl EndorsementCollector {
     fn send_due_requests(&mut self, now: MissionTime, replica: &Replica, log: LogId) {
         let Some(collection) = self.collections.get_mut(&log) else { return };
         let (Some(request), Some(send_time)) = (collection.requests.back(), collection.send_time) else { return };
-        let members = replica.get_final_state().registry.committee.endorsers.members.iter();
+        let members = replica.get_final_state().registry.get_endorsers().members.iter();
         let incomplete = Vec::from_iter(members.filter(|member| !request.complete_endorsers.contains(&member.log)));
         if incomplete.is_empty() {
             collection.send_time = None;

@@ -308,7 +308,11 @@ impl GatewayMachine for GatewayNode {
         let mut progress = read_vote_progress(&self.relay, now, log, index);
         let is_endorsed = |state: &LogState| state.is_endorsed && index < state.get_size();
         let absent_count = self.collector.list_absent_endorsers(now).len();
-        progress.has_witness_votes &= replica.get_final_state().registry.committee.can_witness_without(absent_count)
+        let registry = &replica.get_final_state().registry;
+        let has_final_endorsers = replica.get_tip().state.registry.get_endorsers() == registry.get_endorsers();
+        progress.has_witness_votes &= (has_final_endorsers
+            && registry.can_witness_without(absent_count)
+            && self.collector.get_omitting_proposer(now).is_none())
             || replica.list_tip_chain().any(|(block, _)| block.state.chain.logs.get(&log).is_some_and(is_endorsed));
         progress
     }
@@ -346,6 +350,7 @@ impl GatewayMachine for GatewayNode {
             warnings: gateway::GatewayWarnings {
                 version_mismatches: self.relay.list_version_mismatches(),
                 absent_endorsers: self.collector.list_absent_endorsers(now),
+                omitting_proposer: self.collector.get_omitting_proposer(now),
             },
         }
     }

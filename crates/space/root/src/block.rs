@@ -165,11 +165,8 @@ impl<'a> Parent<'a> {
         state
     }
 
-    /// Completes the `state` of a child after its `items`, and returns its header.
-    fn finish_child(&self, view: View, items: &[Item], state: &mut RootState) -> BlockHeader {
-        if !self.changes_committee() {
-            state.finish_block(self.id.committee_epoch);
-        }
+    /// Returns the header of a child that has `state` after its `items`.
+    fn create_child_header(&self, view: View, items: &[Item], state: &RootState) -> BlockHeader {
         BlockHeader {
             committee_epoch: self.id.committee_epoch,
             view,
@@ -205,7 +202,7 @@ impl Block {
                 items.push(item);
             }
         }
-        let header = parent.finish_child(view, &items, &mut state);
+        let header = parent.create_child_header(view, &items, &state);
         Self {
             committee_epoch: header.committee_epoch,
             view,
@@ -215,6 +212,11 @@ impl Block {
             items,
             justification: None,
         }
+    }
+
+    /// Returns whether the block has endorsements and no other item. Such a block delays no other (`replica/pacing.rs`).
+    pub(crate) fn has_only_endorsements(&self) -> bool {
+        !self.items.is_empty() && self.items.iter().all(|item| item.as_endorsement().is_some())
     }
 
     pub fn compute_id(&self) -> BlockId {
@@ -270,7 +272,7 @@ impl Block {
             }
             item.apply(context, &mut state, &is_verified)?;
         }
-        Ok((parent.finish_child(self.view, &self.items, &mut state), state))
+        Ok((parent.create_child_header(self.view, &self.items, &state), state))
     }
 
     /// Checks that the block wastes neither a slot of the window nor bytes. Stored blocks are exempt, so this is not

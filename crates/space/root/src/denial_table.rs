@@ -75,7 +75,7 @@ impl DenialTable {
     ) -> Result<(), StateError> {
         let boundary = get_boundary(anchor.get_checkpoint());
         if self.checkpoints.get(&boundary).is_none_or(|known| known.anchor != *anchor) {
-            let frontier = anchor.verify(context, head, self.log, &self.committee.endorsers)?;
+            let frontier = anchor.verify(context, head, self.log)?;
             self.checkpoints.entry(boundary).or_insert(NamedCheckpoint {
                 anchor: anchor.clone(),
                 frontier,

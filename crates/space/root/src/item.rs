@@ -57,7 +57,7 @@ impl Item {
         }
     }
 
-    /// Returns the center whose quota the item counts toward. Only anchors and endorsements have one.
+    /// Returns the center of an anchor or an endorsement.
     pub fn get_center(&self) -> Option<NodeId> {
         let checkpoint = self.as_anchor().map(Anchor::get_checkpoint);
         Some(checkpoint.or(self.as_endorsement().map(Endorsement::get_checkpoint))?.log.center)
@@ -121,6 +121,12 @@ impl ItemKey {
         Self::Endorsement { log: checkpoint.log, endorsers_epoch, size: checkpoint.size }
     }
 
+    pub(crate) fn is_of_former_endorsers(&self, registry: &Registry) -> bool {
+        let Self::Endorsement { endorsers_epoch, .. } = *self else { return false };
+        let is_current = registry.committee.has_endorsers() && registry.get_endorsers().epoch == endorsers_epoch;
+        !is_current && endorsers_epoch < registry.get_next_endorsers_epoch()
+    }
+
     /// Returns whether no descendant of `state` can apply the item.
     pub(crate) fn is_superseded(&self, state: &RootState) -> bool {
         match *self {
@@ -131,10 +137,8 @@ impl ItemKey {
                 state.chain.logs.get(&log).is_some_and(|log| !log.status.is_active() || log.get_size() >= end_size)
             }
             Self::Ruling(log) => state.chain.logs.get(&log).is_some_and(LogState::is_tail_orphaned),
-            Self::Endorsement { log, endorsers_epoch, size } => {
-                let committee = &state.registry.committee;
-                let is_current = committee.has_endorsers() && committee.endorsers.epoch == endorsers_epoch;
-                (!is_current && endorsers_epoch <= committee.epoch)
+            Self::Endorsement { log, size, .. } => {
+                self.is_of_former_endorsers(&state.registry)
                     || state.chain.logs.get(&log).is_some_and(|log| !log.status.is_active() || log.get_size() >= size)
             }
             Self::Governance(id) => id.is_superseded(&state.registry),

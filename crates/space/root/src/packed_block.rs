@@ -123,7 +123,7 @@ impl PackedItem {
                 let mut checkpoints = earlier_items.iter().filter_map(Item::as_anchor).map(Anchor::get_checkpoint);
                 let checkpoint = checkpoints.rfind(|checkpoint| checkpoint.log == log).copied();
                 let checkpoint = checkpoint.unwrap_or_else(|| log_state.get_checkpoint(log));
-                let statement = state.registry.committee.endorsers.create_statement(checkpoint);
+                let statement = state.registry.get_endorsers().create_statement(checkpoint);
                 Some(Item::Endorsement(Arc::new(Endorsement { statement, signers, signature })))
             }
         }

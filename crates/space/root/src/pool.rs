@@ -33,8 +33,8 @@ pub(crate) struct Pool {
     applicable_keys: Vec<ItemKey>,
     /// The keys of the `items` that a dispute or missing signatures hold back. The wait of such an item starts when it leaves this list.
     blocked_keys: Vec<ItemKey>,
-    /// The logs whose pending endorsement is of the anchor in the tip.
-    late_endorsed_logs: Vec<LogId>,
+    /// The logs whose pending endorsement is by the endorsers of the tip, each with whether it is of the anchor in the tip.
+    endorsed_logs: BTreeMap<LogId, bool>,
     /// The logs whose resolution must not be proposed yet.
     withheld_logs: Vec<LogId>,
     /// How often each satellite has replaced its pending rejoin request.
@@ -118,7 +118,7 @@ impl Pool {
         }
         self.applicable_keys.clear();
         self.readiness.retain_operations(|id| self.items.contains_key(&ItemKey::Governance(id)));
-        self.update_late_endorsements(tip.state);
+        self.update_endorsed_logs(tip.state);
         let mut state = None;
         let is_tested = |key: &ItemKey| !matches!(key, ItemKey::Endorsement { .. }) && !key.is_superseded(tip.state);
         let mut items: Vec<_> = self.items.iter().filter(|(key, _)| is_tested(key)).collect();
@@ -202,18 +202,12 @@ impl Pool {
 
     /// Lists the items for a child of the tip, with one merged anchor per log. The anchors go first, since evidence and
     /// governance may close their epoch. The admission goes last, since no item may follow it.
-    ///
-    /// Without such items, a log's anchor ends at its endorsement, and the later anchors follow in the next block.
     pub fn list_candidates(&self, context: &CryptoContext, committee: &Committee) -> Vec<Item> {
         let keyed_items = self.applicable_keys.iter().map(|key| self.items[key].0.clone());
         let keyed_items = (keyed_items.map(|item| self.readiness.confirm_item(context, committee, item)))
             .chain(self.readiness.build_admission(context, committee));
-        let keyed_items = Vec::from_iter(keyed_items);
-        let merge_anchors = |(log, path)| {
-            merge_path(self.find_endorsed_path(log, path).filter(|_| keyed_items.is_empty()).unwrap_or(path))
-        };
-        let anchors = Vec::from_iter(self.list_paths().filter_map(merge_anchors).map(Item::Anchor));
-        anchors.into_iter().chain(self.list_applicable_endorsements()).chain(keyed_items).collect()
+        let anchors = self.list_paths().filter_map(|(_, path)| merge_path(path)).map(Item::Anchor);
+        anchors.chain(self.list_applicable_endorsements()).chain(keyed_items).collect()
     }
 
     pub fn get_graph(&self, log: LogId) -> Option<&AnchorGraph> {

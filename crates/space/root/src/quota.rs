@@ -62,13 +62,10 @@ impl WindowUsage {
     pub fn add_block(&mut self, node: &Node, anchor_interval_ms: u64) {
         self.block_window = self.block_window.min(get_block_window(&node.state));
         let arrival = node.arrival;
-        let items = &node.signed.block.items;
-        let endorsed_logs =
-            items.iter().filter_map(Item::as_endorsement).map(|endorsement| endorsement.get_checkpoint().log);
-        let anchors = items.iter().filter_map(Item::as_anchor);
-        // An endorsement pays like a small anchor, unless its anchor is in the same block.
-        let mut size_slots = BTreeMap::from_iter(endorsed_logs.map(|log| (log, 0)));
-        size_slots.extend(anchors.map(|anchor| (anchor.get_checkpoint().log, count_size_slots(anchor))));
+        // An anchor has at most one endorsement, which is free.
+        let anchors = node.signed.block.items.iter().filter_map(Item::as_anchor);
+        let size_slots =
+            BTreeMap::from_iter(anchors.map(|anchor| (anchor.get_checkpoint().log, count_size_slots(anchor))));
         for (log, slot_count) in &size_slots {
             let usage = self.centers.entry(log.center).or_default();
             let unit_count = UNITS_PER_SLOT / size_slots.len() as u64 + slot_count * UNITS_PER_SLOT;

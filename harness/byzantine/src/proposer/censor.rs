@@ -11,7 +11,7 @@ const CENSORED_CENTER: NodeId = NodeId::FIRST_CENTER;
 const RETRY_DELAY_MS: u64 = 250;
 
 /// It votes and relays, so that its view stays alive, but never complains or relays a complaint. As the proposer it
-/// omits the first center. It relays each log's anchors only merged into one, to restart or hide their deadlines.
+/// omits the first center and every endorsement. It relays each log's anchors only merged into one, to restart or hide their deadlines.
 ///
 /// It stores nothing and executes nothing.
 pub struct CensoringSatellite {
@@ -30,7 +30,7 @@ impl CensoringSatellite {
 
     fn propose_block(&mut self, now: MissionTime) {
         let mut items = self.root.replica.list_pending_items();
-        items.retain(|item| item.get_center() != Some(CENSORED_CENTER));
+        items.retain(|item| item.get_center() != Some(CENSORED_CENTER) && item.as_endorsement().is_none());
         if !items.is_empty() {
             self.root.sign_block(now, build_child(&self.root.replica, items));
         }

@@ -50,7 +50,7 @@ impl Branch {
         view.append_leaf(TestFleet::create_leaf(fleet.now, entry));
         let anchor = keys.sign_anchor(&view, LOG, 0, 1..=5);
         let registry = &keys.genesis.registry;
-        let endorsement = keys.sign_endorsement(&registry.committee.endorsers, *anchor.get_checkpoint());
+        let endorsement = keys.sign_endorsement(registry.get_endorsers(), *anchor.get_checkpoint());
         let items =
             [Item::Anchor(anchor.into())].into_iter().chain(is_endorsed.then(|| Item::Endorsement(endorsement.into())));
         let genesis = keys.genesis.create_snapshot();
@@ -116,8 +116,7 @@ impl ClosedFork {
         let keys = self.fleet.keys.clone();
         let exception = branch_index.map(|index| {
             let anchor = keys.sign_anchor(&self.branches[index].view, LOG, 0, 1..=5);
-            let endorsement =
-                keys.sign_endorsement(&keys.genesis.registry.committee.endorsers, *anchor.get_checkpoint());
+            let endorsement = keys.sign_endorsement(keys.genesis.registry.get_endorsers(), *anchor.get_checkpoint());
             EndorsedAnchor { anchor, endorsement }
         });
         let denial = Denial { log: LOG, exception: exception.as_ref().map(|exception| *exception.get_checkpoint()) };

@@ -4,7 +4,9 @@ use super::executions::Execution;
 use super::{EntryKey, Observer};
 use crate::{CommandReport, CommandStatus, Promise};
 use orbital_contact_plan::Topology;
-use orbital_protocol::{CommandId, EntryStatus, LogId, MissionTime, NodeId, Outcome, OutcomeKind, SignedCommand};
+use orbital_protocol::{
+    CommandId, EntryStatus, FinalityMode, LogId, MissionTime, NodeId, Outcome, OutcomeKind, SignedCommand,
+};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Covers the rounding of times that a harness reads from processes.
@@ -219,7 +221,11 @@ impl Observer {
             let quorum_size =
                 self.root.quorum_sizes.iter().copied().fold(scenario.get_initial_fleet().get_root_quorum(), usize::min);
             let start = MissionTime(command.submit_time.0.saturating_sub(FLOOR_TOLERANCE_MS));
-            let phase_count = if self.root.one_sweep_start.is_some_and(|time| time <= accepted_time) { 1 } else { 2 };
+            // A witnessed proof can precede the first final head.
+            let has_one_sweep =
+                self.verifier.get_committee(0).is_ok_and(|first| first.finality != FinalityMode::TwoPhase)
+                    || self.root.one_sweep_start.is_some_and(|time| time <= accepted_time);
+            let phase_count = if has_one_sweep { 1 } else { 2 };
             let floor =
                 topology.compute_quorum_time(command.center, command.satellite, start, quorum_size, phase_count);
             if floor.is_none_or(|floor| floor > accepted_time.add_ms(FLOOR_TOLERANCE_MS)) {

@@ -26,8 +26,7 @@ pub(super) struct RootRecords {
     pub height: u64,
     /// The quorum sizes of the committees in final heads.
     pub quorum_sizes: BTreeSet<usize>,
-    /// When the first head was seen whose committee can finalize in one sweep, or zero if that of genesis can. The
-    /// first observed head can already have a later committee.
+    /// When the first head was seen whose committee can finalize in one sweep.
     pub one_sweep_start: Option<MissionTime>,
     pub witnessed_headers: HashSet<Hash>,
     /// By size, the root of each checkpoint that a final head or a witnessed header has made root-final.
@@ -84,9 +83,7 @@ impl Observer {
         let committee = &snapshot.state.registry.committee;
         self.root.quorum_sizes.insert(committee.get_quorum_size());
         if committee.finality != FinalityMode::TwoPhase {
-            let first_committee = self.verifier.get_committee(0).expect("genesis has the first committee");
-            let is_from_genesis = first_committee.finality != FinalityMode::TwoPhase;
-            self.root.one_sweep_start.get_or_insert(if is_from_genesis { MissionTime::ZERO } else { now });
+            self.root.one_sweep_start.get_or_insert(now);
         }
         self.check_ancestry(now, snapshot);
         for &log in snapshot.state.chain.logs.keys() {

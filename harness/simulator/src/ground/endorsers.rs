@@ -108,7 +108,7 @@ impl Ground {
         let FromGateway::Endorser(ToEndorser::Request(anchor)) = message else { return false };
         match self.endorser_faults.get_behavior(id.log.center) {
             EndorserBehavior::Hacked => {
-                let endorsers = &self.client_heads[&id.log.center].state.registry.committee.endorsers;
+                let endorsers = self.client_heads[&id.log.center].state.registry.get_endorsers();
                 let statement = endorsers.create_statement(*anchor.get_checkpoint());
                 let signature = sign_share(context, id.log, id.number, &statement).signature;
                 let answer = Arc::new(ToGateway::Endorser(FromEndorser::Share { statement, signature }));
@@ -161,7 +161,7 @@ impl Ground {
     /// hears of a random branch first.
     pub(super) fn request_branch_endorsements(&mut self, context: &mut Context) {
         let head = Arc::clone(&self.client_heads[&NodeId::FIRST_CENTER]);
-        let endorsers = &head.state.registry.committee.endorsers;
+        let endorsers = head.state.registry.get_endorsers();
         for log in Vec::from_iter(self.forks.keys().copied()).into_iter().filter(|_| !endorsers.members.is_empty()) {
             let Some(base) = head.state.chain.logs.get(&log).map(|state| state.get_checkpoint(log)) else { continue };
             for branch in [Branch::First, Branch::Second] {

@@ -44,7 +44,7 @@ impl Space {
         let tip_state = replica.get_tip().state;
         for (&log, state) in &tip_state.chain.logs {
             let base = state.get_checkpoint(log);
-            items.extend(ground.list_endorsed_variants(context, &tip_state.registry.committee.endorsers, &base));
+            items.extend(ground.list_endorsed_variants(context, tip_state.registry.get_endorsers(), &base));
             let sign_anchor = |branch| ground.sign_branch_anchor(context, &base, branch, 0);
             let branch_anchors = [Branch::First, Branch::Second].into_iter().filter_map(sign_anchor);
             items.extend(branch_anchors.map(|anchor| vec![Item::Anchor(anchor.into())]));

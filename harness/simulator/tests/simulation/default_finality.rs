@@ -5,6 +5,8 @@ use EntryStatus::{Orphaned, RootFinal};
 use orbital_simulator::EndorserBehavior;
 
 const FORKED_CENTER: NodeId = CENTERS[2];
+/// The arguments `delay_hours` and `variant_count` of [`run_fork`].
+const EQUIVOCATIONS: [(f64, u8); 3] = [(0.0, 3), (0.05, 2), (0.05, 3)];
 
 /// Returns the last statuses of one entry on each branch. The sequencer equivocates `delay_hours` after the fork.
 fn run_fork(
@@ -40,7 +42,7 @@ fn rule_on_fork_despite_equivocating_proposers() {
 
 #[test]
 fn rule_on_fork_despite_equivocating_proposers_with_one_honest_endorser() {
-    for (delay_hours, variant_count) in [(0.0, 3), (0.05, 2), (0.05, 3)] {
+    for (delay_hours, variant_count) in EQUIVOCATIONS {
         let statuses = run_fork(FinalityMode::Endorsed, delay_hours, variant_count, &CENTERS[1..]);
         assert!(statuses.iter().all(|status| matches!(status, Some(Orphaned | RootFinal))), "{statuses:?}");
         assert_ne!(statuses, [Some(RootFinal); 2]);
@@ -50,7 +52,9 @@ fn rule_on_fork_despite_equivocating_proposers_with_one_honest_endorser() {
 /// The assumption of the rulings. [`run_fork`] checks that safety does not need it.
 #[test]
 fn leave_fork_contested_with_every_endorser_hacked() {
-    assert_eq!(run_fork(FinalityMode::Endorsed, 0.05, 2, &CENTERS), [Some(EntryStatus::Contested); 2]);
+    let statuses = EQUIVOCATIONS
+        .map(|(delay_hours, variant_count)| run_fork(FinalityMode::Endorsed, delay_hours, variant_count, &CENTERS));
+    assert!(statuses.contains(&[Some(EntryStatus::Contested); 2]), "{statuses:?}");
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Endorsed checkpoints: one sweep while all endorsers sign, and never more than two.
 
 use crate::*;
-use orbital_simulator::{DiskState, EndorserBehavior};
+use orbital_simulator::{ByzantineBehavior, DiskState, EndorserBehavior};
 
 /// One burn at hour 3 needs the passes until this minute with one sweep, and with two.
 const PASS_MINUTES: [u64; 2] = [15, 35];
@@ -111,4 +111,37 @@ fn switch_to_endorsers_and_back() {
     let [one_sweep, two_sweeps] = PASS_MINUTES;
     assert_eq!(list_pass_minutes(&mut simulation, &burn_hours), [two_sweeps, one_sweep, one_sweep, two_sweeps]);
     assert_eq!(simulation.list_absent_endorsers(CENTERS[0]), []);
+}
+
+#[test]
+fn name_single_proposer_that_omits_endorsements() {
+    const PROPOSER: NodeId = NodeId(4);
+    let list_named_proposers = |faults| {
+        let mut options = SimulationOptions { byzantine_behavior: ByzantineBehavior::Censoring, ..Default::default() };
+        options.configure_fleet = std::sync::Arc::new(|spec| {
+            spec.parameters.has_sequencer = false;
+            spec.proposers = vec![PROPOSER, NodeId(1)];
+        });
+        let mut simulation = Simulation::new(&create_scenario(&[], faults), &options);
+        let proposers = (1..=40).filter_map(|step| {
+            simulation.run_to_hour(f64::from(step) * 0.05);
+            simulation.get_gateway_warnings(CENTERS[1]).omitting_proposer
+        });
+        std::collections::BTreeSet::from_iter(proposers)
+    };
+    assert_eq!(list_named_proposers(Vec::new()), [].into());
+    let fault = create_fault(FaultKind::SatelliteByzantine { nodes: vec![PROPOSER] }, 0.0, None);
+    assert_eq!(list_named_proposers(vec![fault]), [PROPOSER].into());
+}
+
+#[test]
+fn keep_one_sweep_although_each_validator_of_an_endorser_misses_an_anchor_and_restarts() {
+    let burn_hours = [2.61, 2.71, 2.81, 3.0];
+    let create_outage = |(number, hours): (u8, f64)| {
+        let kind = FaultKind::ValidatorDown { nodes: vec![CENTERS[2]], validators: list_validators([number]) };
+        create_fault(kind, hours - 0.01, Some(hours + 0.01))
+    };
+    let outages = (1..=3).zip(burn_hours).map(create_outage).collect();
+    let mut simulation = start_simulation(FinalityMode::Endorsed, &burn_hours, outages);
+    assert_eq!(list_pass_minutes(&mut simulation, &burn_hours)[3], PASS_MINUTES[0]);
 }

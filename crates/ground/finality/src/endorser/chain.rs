@@ -41,6 +41,39 @@ impl Chain {
         Self { frontier, last_certificate: anchor.certificate.clone(), links }
     }
 
+    /// Returns the chain with the checkpoints at the ends of a peer's `ranges`, the last of which has the verified
+    /// `certificate`. It is `None` unless they continue `previous`, or else `final_state`, or lie on it.
+    pub fn merge_ranges(
+        previous: Option<&Self>,
+        final_state: &LogState,
+        ranges: &[CompactRange],
+        certificate: &AnchorCertificate,
+    ) -> Option<Self> {
+        let mut chain = match previous.filter(|chain| chain.get_size() > final_state.get_size()) {
+            Some(chain) => chain.clone(),
+            None => Self {
+                frontier: final_state.frontier.clone(),
+                last_certificate: certificate.clone(),
+                links: Vec::new(),
+            },
+        };
+        let checkpoint = &certificate.statement.checkpoint;
+        for range in ranges.iter().filter(|range| range.get_end() > final_state.get_size()) {
+            if chain.links.iter().all(|link| link.range.get_end() != range.get_end()) {
+                chain.frontier.append_range(range).ok().filter(|()| range.get_end() <= checkpoint.size)?;
+                chain.links.push(Link { root: chain.frontier.compute_root().ok()?, range: range.clone() });
+                chain.last_certificate = certificate.clone();
+            }
+        }
+        chain.contains_checkpoint(checkpoint).then_some(chain)
+    }
+
+    /// Lists the ranges from the checkpoint with `size` to the last one. It is empty if the chain has no such checkpoint.
+    pub fn list_ranges_from(&self, size: u64) -> Vec<CompactRange> {
+        let ranges = self.links.iter().map(|link| &link.range);
+        ranges.skip_while(|range| range.get_start() != size).cloned().collect()
+    }
+
     pub fn get_size(&self) -> u64 {
         self.frontier.get_end()
     }

@@ -4,11 +4,15 @@
 //! them. That lets the root rule on every fork while one endorsing center is honest (`docs/root-protocol.md`).
 
 mod chain;
+mod reports;
+
+pub use reports::{EndorserMessage, EndorserReport};
 
 use crate::FinalityError;
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::Chain;
 use orbital_protocol::*;
+use reports::Recovery;
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -19,20 +23,11 @@ pub const MAX_CHAIN_LENGTH: usize = 2048;
 /// A log can add this many checkpoints at once, and then two per `anchor_delay_ms`, which is twice its honest rate.
 pub const ENDORSEMENT_BURST_COUNT: u64 = 16;
 
-/// Between the validators of one endorsing center, over an authenticated channel.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum EndorserMessage {
-    /// The sender has no record.
-    ReportRequest,
-    /// The largest checkpoint of each log that the sender has, or may have, endorsed.
-    Report(Vec<AnchorCertificate>),
-}
-
 /// What an endorser stores. Each one replaces the previous one.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct EndorsementRecord {
     chains: BTreeMap<LogId, Chain>,
-    /// The largest checkpoints that the peers reported when this record was created. A lost record may have held them.
+    /// The largest checkpoints that peers have reported and that `chains` lacks. A lost or newer record may have held them.
     reported: BTreeMap<LogId, AnchorCertificate>,
 }
 
@@ -63,7 +58,8 @@ pub struct EndorsementSigner {
     /// `None` until enough peers have reported.
     record: Option<EndorsementRecord>,
     is_record_changed: bool,
-    reports: BTreeMap<ValidatorId, Vec<AnchorCertificate>>,
+    /// Present from the start until enough peers have reported.
+    recovery: Option<Recovery>,
     forked_logs: BTreeSet<LogId>,
     /// The pending operations that close each log.
     closings: BTreeMap<OperationId, Vec<LogId>>,
@@ -87,7 +83,7 @@ impl EndorsementSigner {
             membership: None,
             record,
             is_record_changed: false,
-            reports: BTreeMap::new(),
+            recovery: Some(Recovery::default()),
             forked_logs: BTreeSet::new(),
             closings: BTreeMap::new(),
             refill_times: BTreeMap::new(),
@@ -119,8 +115,11 @@ impl EndorsementSigner {
         let state = &self.head.state;
         match message {
             ToEndorser::Request(anchor) => {
-                let answer = self.answer_request(now, &anchor)?;
-                self.effects.gateway_messages.extend(answer.map(|answer| (gateway, ToGateway::Endorser(answer))));
+                if self.recovery.is_some() {
+                    self.defer_request(now, gateway, anchor);
+                } else {
+                    self.handle_request(now, gateway, &anchor)?;
+                }
             }
             ToEndorser::Evidence(evidence) => {
                 let log = evidence.get_log();
@@ -151,48 +150,16 @@ impl EndorsementSigner {
         }
     }
 
-    /// Requests the report of `peer`, or of all peers, if this validator is an endorser without a record.
-    pub fn request_reports(&mut self, peer: Option<ValidatorId>) {
-        if let (Some(membership), None) = (&self.membership, &self.record) {
-            self.effects.peer_messages.push((membership.log, peer, EndorserMessage::ReportRequest));
-        }
-    }
-
-    /// `sender` is another validator of `log`.
-    pub fn handle_peer_message(
-        &mut self,
-        log: LogId,
-        sender: ValidatorId,
-        message: EndorserMessage,
-    ) -> Result<(), FinalityError> {
-        match message {
-            EndorserMessage::ReportRequest => {
-                let report = EndorserMessage::Report(self.list_largest_certificates());
-                self.effects.peer_messages.push((log, Some(sender), report));
-            }
-            EndorserMessage::Report(certificates) => {
-                let is_member = self.membership.as_ref().is_some_and(|membership| membership.log == log);
-                if is_member && self.record.is_none() && !self.reports.contains_key(&sender) {
-                    self.verify_report(&certificates)?;
-                    self.reports.insert(sender, certificates);
-                    self.create_record_from_reports();
-                }
-            }
-        }
-        Ok(())
-    }
-
     fn follow_head(&mut self) {
         let state = &self.head.state;
-        let committee = &state.registry.committee;
         let find_membership = |signer: &Arc<dyn Signer>| {
             let key = signer.get_node_keys().bls;
-            let member = committee.endorsers.members.iter().find(|member| member.keys.contains(&key))?;
+            let member = state.registry.get_endorsers().members.iter().find(|member| member.keys.contains(&key))?;
             Some(Membership { log: member.log, member_count: member.keys.len(), signer: signer.clone() })
         };
-        let membership = self.signers.iter().find_map(find_membership).filter(|_| committee.has_endorsers());
+        let membership = self.signers.iter().find_map(find_membership);
         if membership.as_ref().map(|new| new.log) != self.membership.as_ref().map(|old| old.log) {
-            self.reports.clear();
+            self.recovery = self.recovery.as_ref().map(|_| Recovery::default());
         }
         self.membership = membership;
         self.closings.retain(|id, _| !id.is_superseded(&state.registry));
@@ -202,12 +169,17 @@ impl EndorsementSigner {
             record.chains.retain(|log, _| is_undecided(log));
             record.reported.retain(|log, _| is_undecided(log));
         }
-        self.create_record_from_reports();
+        self.advance_recovery();
         self.request_reports(None);
     }
 
+    fn handle_request(&mut self, now: MissionTime, gateway: NodeId, anchor: &Anchor) -> Result<(), FinalityError> {
+        let answer = self.answer_request(now, anchor)?;
+        self.effects.gateway_messages.extend(answer.map(|answer| (gateway, ToGateway::Endorser(answer))));
+        Ok(())
+    }
+
     fn answer_request(&mut self, now: MissionTime, anchor: &Anchor) -> Result<Option<FromEndorser>, FinalityError> {
-        self.request_reports(None);
         let checkpoint = *anchor.get_checkpoint();
         let log = checkpoint.log;
         let head = Arc::clone(&self.head);
@@ -246,7 +218,7 @@ impl EndorsementSigner {
             chains.insert(log, chain);
             self.is_record_changed = true;
         }
-        let statement = head.state.registry.committee.endorsers.create_statement(checkpoint);
+        let statement = head.state.registry.get_endorsers().create_statement(checkpoint);
         Ok(Some(FromEndorser::Share { statement, signature: self.context.sign_bls(&*membership.signer, &statement) }))
     }
 
@@ -258,52 +230,8 @@ impl EndorsementSigner {
         let previous_time = self.refill_times.get(&log).copied().filter(|time| *time <= latest_time);
         Some(previous_time.map_or(now, |time| time.max(now)).add_ms(interval_ms)).filter(|time| *time <= latest_time)
     }
-
-    fn list_largest_certificates(&self) -> Vec<AnchorCertificate> {
-        let Some(record) = &self.record else { return Vec::new() };
-        let endorsed = record.chains.values().map(|chain| &chain.last_certificate);
-        select_largest_certificates(endorsed.chain(record.reported.values())).into_values().collect()
-    }
-
-    /// A faulty peer could otherwise report a size that no head ever reaches.
-    fn verify_report(&self, certificates: &[AnchorCertificate]) -> Result<(), FinalityError> {
-        if !certificates.is_sorted_by(|left, right| left.statement.checkpoint.log < right.statement.checkpoint.log) {
-            return Err(CertificateError::Malformed("the report's logs are not in strictly ascending order").into());
-        }
-        for certificate in certificates {
-            let log = certificate.statement.checkpoint.log;
-            let validators = self.head.state.registry.get_validators(log).ok_or(FinalityError::UnknownLog(log))?;
-            if !self.reports.values().flatten().any(|verified| verified == certificate) {
-                certificate.verify(&self.context, validators)?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Ends the abstention once a quorum of peers has reported. If none has endorsed anything, this validator counts
-    /// toward the quorum, so that a new center starts with as few validators as its ledger does.
-    fn create_record_from_reports(&mut self) {
-        let (Some(membership), None) = (&self.membership, &self.record) else { return };
-        let is_new_center = self.reports.values().all(Vec::is_empty);
-        let quorum_size = compute_quorum_size(membership.member_count);
-        let required_count = (quorum_size - usize::from(is_new_center)).min(membership.member_count - 1);
-        if self.reports.len() >= required_count {
-            let reported = select_largest_certificates(std::mem::take(&mut self.reports).values().flatten());
-            tracing::info!(reported_log_count = reported.len(), "created the endorsement record");
-            self.record = Some(EndorsementRecord { chains: BTreeMap::new(), reported });
-            self.is_record_changed = true;
-        }
-    }
 }
 
 fn get_size(certificate: &AnchorCertificate) -> u64 {
     certificate.statement.checkpoint.size
-}
-
-fn select_largest_certificates<'a>(
-    certificates: impl Iterator<Item = &'a AnchorCertificate>,
-) -> BTreeMap<LogId, AnchorCertificate> {
-    let mut certificates = Vec::from_iter(certificates);
-    certificates.sort_by_key(|certificate| get_size(certificate));
-    certificates.into_iter().map(|certificate| (certificate.statement.checkpoint.log, certificate.clone())).collect()
 }

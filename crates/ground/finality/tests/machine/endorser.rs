@@ -54,6 +54,19 @@ impl Harness {
 
     fn restart_signer(&mut self) {
         self.signer = start_signer(&self.fleet, &self.head, self.stored_record.clone());
+        (2..=5).for_each(|peer| self.report_certificates(peer, Vec::new()).unwrap());
+    }
+
+    /// Restarts with `record`, and returns the answer of the previous process to the report request of the new one.
+    fn restore_record(&mut self, record: Option<EndorsementRecord>) -> EndorserMessage {
+        let mut peer = std::mem::replace(&mut self.signer, start_signer(&self.fleet, &self.head, record));
+        let (.., request) = self.poll_effects().peer_messages.pop().unwrap();
+        peer.handle_peer_message(OWN_LOG, ValidatorId(1), request).unwrap();
+        peer.poll_effects().peer_messages.pop().unwrap().2
+    }
+
+    fn deliver_report(&mut self, peers: std::ops::RangeInclusive<u8>, report: &EndorserMessage) {
+        peers.for_each(|peer| self.signer.handle_peer_message(OWN_LOG, ValidatorId(peer), report.clone()).unwrap());
     }
 
     fn poll_effects(&mut self) -> EndorserEffects {
@@ -63,7 +76,7 @@ impl Harness {
     }
 
     fn report_certificates(&mut self, peer: u8, certificates: Vec<AnchorCertificate>) -> Result<(), FinalityError> {
-        self.signer.handle_peer_message(OWN_LOG, ValidatorId(peer), EndorserMessage::Report(certificates))
+        self.signer.handle_peer_message(OWN_LOG, ValidatorId(peer), create_report(certificates))
     }
 
     fn create_anchor(&self, branch: Branch, start: u64, end: u64) -> Anchor {
@@ -98,7 +111,7 @@ impl Harness {
         let answer = self.send_message(ToEndorser::Request(anchor)).unwrap();
         let Some(FromEndorser::Share { signature, .. }) = answer else { return false };
         let share = EndorsementShare { endorser: OWN_LOG, validator: ValidatorId(1), signature };
-        assert!(self.head.state.registry.committee.endorsers.verify_share(&self.fleet.context, checkpoint, &share));
+        assert!(self.head.state.registry.get_endorsers().verify_share(&self.fleet.context, checkpoint, &share));
         true
     }
 
@@ -120,6 +133,10 @@ impl Harness {
             message => message.map(|message| panic!("unexpected answer {message:?}")).unwrap_or_default(),
         }
     }
+}
+
+fn create_report(certificates: Vec<AnchorCertificate>) -> EndorserMessage {
+    EndorserMessage::Report(EndorserReport { certificates, ..Default::default() })
 }
 
 fn start_signer(fleet: &TestFleet, head: &Arc<RootSnapshot>, record: Option<EndorsementRecord>) -> EndorsementSigner {
@@ -199,7 +216,7 @@ fn serve_ranges_after_a_replacement_until_the_tail_is_decided() {
             .apply_governance(&fleet.context, &fleet.sign_governance(state.registry.governance_sequence, actions))
             .unwrap();
     });
-    assert_eq!(harness.head.state.registry.committee.endorsers.get_member(OWN_LOG), None);
+    assert_eq!(harness.head.state.registry.get_endorsers().get_member(OWN_LOG), None);
     let claims = [(First, 20), (First, 30)];
     assert_eq!(harness.request_links(&claims), [harness.create_anchor(First, 20, 30)]);
     let mut head = RootSnapshot::clone(&harness.head);
@@ -244,7 +261,8 @@ fn abstain_while_a_closing_is_pending() {
 #[test]
 fn abstain_after_a_lost_record_until_a_head_reaches_the_reports_of_five_peers() {
     let mut harness = Harness::create_without_record();
-    assert_eq!(harness.poll_effects().peer_messages, [(OWN_LOG, None, EndorserMessage::ReportRequest)]);
+    let request = EndorserMessage::ReportRequest(Default::default());
+    assert_eq!(harness.poll_effects().peer_messages, [(OWN_LOG, None, request.clone())]);
     let mut forged = harness.create_certificate(First, 20);
     forged.statement.checkpoint.size = u64::MAX;
     assert!(harness.report_certificates(7, vec![forged]).is_err());
@@ -258,11 +276,59 @@ fn abstain_after_a_lost_record_until_a_head_reaches_the_reports_of_five_peers() 
     harness.restart_signer();
     harness.finalize_anchor(First, 29);
     assert!(!harness.request_share(First, 29, 50), "a restart ended the abstention");
-    harness.signer.handle_peer_message(OWN_LOG, ValidatorId(2), EndorserMessage::ReportRequest).unwrap();
-    let report = EndorserMessage::Report(vec![harness.create_certificate(First, 30)]);
+    harness.signer.handle_peer_message(OWN_LOG, ValidatorId(2), request).unwrap();
+    let report = create_report(vec![harness.create_certificate(First, 30)]);
     assert_eq!(harness.poll_effects().peer_messages, [(OWN_LOG, Some(ValidatorId(2)), report)]);
     harness.finalize_anchor(First, 30);
     assert!(harness.request_share(First, 30, 50));
+}
+
+#[test]
+fn adopt_the_checkpoints_that_an_old_record_lacks() {
+    let mut harness = Harness::new();
+    assert!(harness.request_share(First, 0, 5));
+    let old_record = harness.stored_record.clone();
+    assert!(harness.request_share(First, 5, 20) && harness.request_share(First, 20, 30));
+    let report = harness.restore_record(old_record);
+    harness.deliver_report(2..=6, &report);
+    assert!(!harness.request_share(Second, 5, 40), "an old record has endorsed a second branch");
+    assert!(harness.request_share(First, 30, 40));
+    assert_eq!(harness.request_links(&[(First, 20), (First, 40)]), [harness.create_anchor(First, 20, 40)]);
+}
+
+#[test]
+fn abstain_if_a_reported_checkpoint_does_not_continue_the_record() {
+    for has_ranges in [false, true] {
+        let mut harness = Harness::new();
+        assert!(harness.request_share(First, 0, 20));
+        harness.restore_record(harness.stored_record.clone());
+        let Anchor { certificate, range } = harness.create_anchor(Second, 20, 30);
+        let ranges = has_ranges.then_some((LOG, vec![range])).into_iter().collect();
+        harness.deliver_report(
+            2..=6,
+            &EndorserMessage::Report(EndorserReport { certificates: vec![certificate], ranges }),
+        );
+        assert!(!harness.request_share(First, 20, 40) && !harness.request_share(Second, 30, 40));
+        harness.finalize_anchor(Second, 30);
+        assert!(harness.request_share(Second, 30, 40));
+    }
+}
+
+#[test]
+fn answer_a_request_after_a_start_with_the_fifth_report_or_after_a_timeout() {
+    let mut harness = Harness::new();
+    assert!(harness.request_share(First, 0, 20));
+    let report = harness.restore_record(harness.stored_record.clone());
+    harness.deliver_report(2..=5, &report);
+    assert!(!harness.request_share(First, 20, 30), "endorsed after the reports of four peers");
+    harness.deliver_report(6..=6, &report);
+    assert_eq!(harness.poll_effects().gateway_messages.len(), 1, "the deferred request has no answer");
+
+    let report = harness.restore_record(harness.stored_record.clone());
+    harness.deliver_report(2..=5, &report);
+    assert!(!harness.request_share(First, 30, 40));
+    harness.now = harness.now.add_ms(2_000);
+    assert!(harness.request_share(First, 30, 40));
 }
 
 #[test]

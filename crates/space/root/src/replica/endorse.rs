@@ -32,22 +32,15 @@ impl Replica {
             || tip_state.is_some_and(|state| state.is_endorsed && state.get_checkpoint(log) == *checkpoint)
     }
 
-    /// Returns a log that `block`, a child of the tip, leaves unendorsed at or beyond an endorsement that has been
-    /// pending since `latest_arrival` or longer.
+    /// Returns a log whose anchor `block`, a child of the tip, holds without an endorsement that has been pending since
+    /// `latest_arrival` or longer.
     pub fn find_stripped_endorsement(&self, block: &Block, latest_arrival: MissionTime) -> Option<LogId> {
-        let is_endorsed = |log: LogId| {
-            let mut endorsements = block.items.iter().filter_map(Item::as_endorsement);
-            endorsements.any(|endorsement| endorsement.get_checkpoint().log == log)
-        };
-        // An honest proposer then takes every pending anchor, whether or not the last one is endorsed.
-        let has_other_items = block.items.iter().any(|item| item.get_center().is_none());
         let is_stripped = |anchored: &&Checkpoint| {
-            self.pool.get_endorsement(anchored.log).is_some_and(|(pending, arrival)| {
-                let size = pending.get_checkpoint().size;
+            let mut endorsements = block.items.iter().filter_map(Item::as_endorsement);
+            self.pool.get_current_endorsement(anchored.log).is_some_and(|(pending, arrival)| {
                 arrival <= latest_arrival
-                    && (size == anchored.size || (size < anchored.size && !has_other_items))
-                    && self.pool.can_apply_endorsement(anchored.log)
-                    && !is_endorsed(anchored.log)
+                    && pending.get_checkpoint() == *anchored
+                    && !endorsements.any(|endorsement| endorsement.get_checkpoint() == *anchored)
             })
         };
         let mut checkpoints = block.items.iter().filter_map(Item::as_anchor).map(Anchor::get_checkpoint);

@@ -478,7 +478,7 @@ impl Replica {
         &self.get_final_state().registry.committee
     }
 
-    fn get_proposer(&self) -> Proposer {
+    pub fn get_proposer(&self) -> Proposer {
         Proposer::select(self.get_proposer_registry(), self.view)
     }
 

@@ -1,10 +1,14 @@
 //! When a block is due, and which centers' anchors it may hold. Proposers follow these times, and the gateways of the
 //! sequencer hold their leader to them.
+//!
+//! A block of late endorsements starts no interval and counts toward no slowdown. Every other item is therefore due at the
+//! same time as without endorsers.
 
 use super::Replica;
 use crate::{
     Block, Item, Parent,
     quota::{Quota, scale_interval_ms},
+    tree::Node,
 };
 use orbital_protocol::*;
 
@@ -15,6 +19,8 @@ pub(super) const TOLERANCE_DIVISOR: u64 = 2;
 const LATENCY_DIVISOR: u64 = 32;
 /// Limits the delay of new items after an outage.
 const MAX_LATENCY_INTERVAL_MS: u64 = 10 * crate::MINUTE_MS;
+/// The blocks of late endorsements take at most the window divided by this number. Further endorsements wait for another item.
+const ENDORSEMENT_WINDOW_DIVISOR: u64 = 8;
 
 impl Replica {
     /// Lists the pending items that apply in a child of the tip, whether or not they are due.
@@ -25,13 +31,33 @@ impl Replica {
     /// Returns since when the oldest pending item has been due: since its arrival, or since the end of its center's
     /// interval if that is later.
     pub fn get_oldest_due_time(&self) -> Option<MissionTime> {
-        self.list_due_times(|arrival| arrival).min()
+        self.list_due_times(|arrival| arrival).chain(self.find_endorsement_wait()).min()
+    }
+
+    /// Returns since when a late endorsement has waited, if it may have a block of its own.
+    pub(super) fn find_endorsement_wait(&self) -> Option<MissionTime> {
+        self.pool
+            .list_endorsement_waits()
+            .map(|(_, arrival)| arrival)
+            .min()
+            .filter(|_| self.has_room_for_endorsement_block(1))
+    }
+
+    fn has_room_for_endorsement_block(&self, tolerance_factor: u64) -> bool {
+        let block_count = self.tree.get_tip_chain().len() - self.list_paced_blocks().count();
+        let max_count = self.tree.get_tip_usage().get_block_window().div_ceil(ENDORSEMENT_WINDOW_DIVISOR);
+        (block_count as u64) < tolerance_factor * max_count
+    }
+
+    /// Lists the blocks above the final head, except for those of late endorsements.
+    fn list_paced_blocks(&self) -> impl DoubleEndedIterator<Item = &Node> {
+        self.tree.get_tip_chain().iter().map(|node| &**node).filter(|node| !node.signed.block.has_only_endorsements())
     }
 
     /// Returns the least time between two blocks of an honest proposer.
     pub(super) fn get_block_interval_ms(&self) -> u64 {
-        let chain = self.tree.get_tip_chain();
-        let ends = chain.first().zip(chain.last()).filter(|_| self.is_fleet_large());
+        let ends =
+            self.list_paced_blocks().next().zip(self.list_paced_blocks().next_back()).filter(|_| self.is_fleet_large());
         let span_ms = ends.map_or(0, |(first, last)| last.arrival.get_ms_since(first.arrival));
         self.get_window_interval_ms().max((span_ms / LATENCY_DIVISOR).min(MAX_LATENCY_INTERVAL_MS))
     }
@@ -39,7 +65,7 @@ impl Replica {
     /// Returns the least time between two blocks at the current fill of the window. The slowdown keeps a long outage
     /// from filling the window, the passes and the memory of relays.
     fn get_window_interval_ms(&self) -> u64 {
-        let block_count = self.tree.get_tip_chain().len() as u64;
+        let block_count = self.list_paced_blocks().count() as u64;
         scale_interval_ms(
             self.config.tuning.block_interval_ms,
             block_count,
@@ -62,8 +88,16 @@ impl Replica {
         if self.is_view_empty() {
             return Some(add_gather_delay(pending_since));
         }
-        let interval_end = self.compute_interval_end(self.now, self.get_tip_arrival(), self.get_block_interval_ms());
-        Some(self.list_due_times(add_gather_delay).min()?.max(interval_end))
+        let compute_time = |due_time: MissionTime, has_only_endorsements| {
+            let start = self.get_interval_start(has_only_endorsements);
+            due_time.max(self.compute_interval_end(self.now, start, self.get_block_interval_ms()))
+        };
+        let item_time = self.list_due_times(add_gather_delay).min().map(|time| compute_time(time, false));
+        let endorsement_time = self.find_endorsement_wait().map(|start| compute_time(add_gather_delay(start), true));
+        // An earlier block would take the items that are still gathering, and start their interval.
+        endorsement_time
+            .filter(|time| item_time.is_none_or(|item_time| add_gather_delay(*time) < item_time))
+            .or(item_time)
     }
 
     /// Lists the items of a child of the tip that is built at `now`.
@@ -71,7 +105,7 @@ impl Replica {
         let mut items = self.list_pending_items();
         let is_exempt = may_close_epoch(&items);
         let is_due = |center| self.get_release_time(now, center).is_some_and(|time| is_exempt || time <= now);
-        items.retain(|item| item.get_center().is_none_or(is_due));
+        items.retain(|item| get_paying_center(item).is_none_or(is_due));
         items
     }
 
@@ -83,8 +117,11 @@ impl Replica {
             is_running(self.tree.get_tip_usage().get_last_arrival(center), self.get_center_interval_ms(center))
         };
         // A leader that has restarted does not know the span of the blocks in flight.
-        is_running(self.get_tip_arrival(), self.get_window_interval_ms())
-            || (!may_close_epoch(&block.items) && block.items.iter().filter_map(Item::get_center).any(is_center_early))
+        is_running(self.get_interval_start(block.has_only_endorsements()), self.get_window_interval_ms())
+            || (block.has_only_endorsements()
+                && !self.is_view_empty()
+                && !self.has_room_for_endorsement_block(TOLERANCE_DIVISOR))
+            || (!may_close_epoch(&block.items) && block.items.iter().filter_map(get_paying_center).any(is_center_early))
     }
 
     /// Returns whether `block`, and every center and rejoining satellite in it, has room in the chain up to `parent`.
@@ -100,13 +137,12 @@ impl Replica {
             Item::Rejoin(signed) => {
                 signed.request.previous_incarnation <= self.get_final_state().get_incarnation(signed.request.satellite)
             }
-            _ => item.get_center().is_none_or(|center| usage.has_room(center, quota)),
+            _ => get_paying_center(item).is_none_or(|center| usage.has_room(center, quota)),
         })
     }
 
     fn list_due_times(&self, add_delay: impl Fn(MissionTime) -> MissionTime) -> impl Iterator<Item = MissionTime> {
-        self.pool.list_waits().chain(self.pool.list_endorsement_waits()).filter_map(move |(center, start)| match center
-        {
+        self.pool.list_waits().filter_map(move |(center, start)| match center {
             Some(center) => Some(add_delay(start).max(self.get_release_time(self.now, center)?)),
             None => Some(add_delay(start)),
         })
@@ -130,14 +166,23 @@ impl Replica {
         start.filter(|&start| start <= now.max(self.now)).map_or(MissionTime::ZERO, |start| start.add_ms(interval_ms))
     }
 
-    /// Returns the arrival of the tip if it is a block of the current view that is not final.
-    fn get_tip_arrival(&self) -> Option<MissionTime> {
-        self.tree.get_tip_chain().last().filter(|node| node.id.view == self.view).map(|node| node.arrival)
+    /// Returns the arrival of the block whose interval the next one must await, if that is of the current view and not final.
+    fn get_interval_start(&self, has_only_endorsements: bool) -> Option<MissionTime> {
+        let mut nodes = self.tree.get_tip_chain().iter();
+        nodes
+            .rfind(|node| has_only_endorsements || !node.signed.block.has_only_endorsements())
+            .filter(|node| node.id.view == self.view)
+            .map(|node| node.arrival)
     }
 
     fn get_tip_quota(&self) -> Quota {
         Quota::new(self.tree.get_tip_usage().get_block_window(), &self.tree.get_tip().state.registry)
     }
+}
+
+/// Returns the center whose quota and interval apply to `item`.
+fn get_paying_center(item: &Item) -> Option<NodeId> {
+    Some(item.as_anchor()?.get_checkpoint().log.center)
 }
 
 /// Pending anchors must precede an item that can close their epoch, so no interval applies in its block.

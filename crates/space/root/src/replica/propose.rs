@@ -219,7 +219,7 @@ impl Replica {
                 !self.needs_reports() || self.list_usable_reports().count() >= self.get_committee().get_quorum_size();
             return has_reports && self.respects_readmitted_base();
         }
-        self.pool.list_waits().chain(self.pool.list_endorsement_waits()).next().is_some()
+        (self.pool.list_waits().next().is_some() || self.find_endorsement_wait().is_some())
             && !self.tree.get_tip().changes_committee()
             && (self.tree.get_tip_chain().len() as u64) < self.tree.get_tip_usage().get_block_window()
     }

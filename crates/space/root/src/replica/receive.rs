@@ -140,7 +140,7 @@ impl Replica {
                 Some(group.zip(Some(anchor.certificate.signature)))
             }
             Item::Endorsement(endorsement) => {
-                let group = registry.committee.endorsers.select_signers(&self.context, endorsement).ok();
+                let group = registry.get_endorsers().select_signers(&self.context, endorsement).ok();
                 Some(group.zip(Some(endorsement.signature)))
             }
             _ => None,

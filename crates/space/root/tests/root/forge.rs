@@ -53,32 +53,18 @@ impl Forge {
 
     /// Four satellites, of which number 4 proposes in every view.
     pub fn create_small(lock_rule: LockRule) -> Self {
-        Self::without_first_endorser(&Self::create_small_spec(lock_rule))
+        Self::new(&Self::create_small_spec(lock_rule))
     }
 
     pub fn create_small_spec(lock_rule: LockRule) -> FleetSpec {
         FleetSpec { proposers: vec![NodeId(4)], ..crate::network::create_spec(4, 8, lock_rule) }
     }
 
-    /// The first center endorses nothing, so the closing of its log keeps the committee, as a closing by evidence does.
-    pub fn without_first_endorser(spec: &FleetSpec) -> Self {
-        let mut fleet = TestFleet::create_stand_in(spec);
-        let mut registry = Registry::clone(&fleet.genesis.registry);
-        if registry.committee.has_endorsers() {
-            let centers = Vec::from_iter(registry.list_active_centers().skip(1).take(MAX_ENDORSER_COUNT));
-            let endorsers = Endorsers::new(&registry, 0, &centers, centers.len() as u8).unwrap();
-            registry.committee = Hashed::new(Committee { endorsers, ..Committee::clone(&registry.committee) });
-            fleet.genesis.registry = Hashed::new(registry);
-            fleet.context = fleet.genesis.create_context(fleet.context.scheme);
-        }
-        Self::from_fleet(fleet)
-    }
-
     /// Returns the endorsement of `checkpoint` for a child of a block with `state`, if its committee has endorsers.
     pub fn endorse_checkpoint(&self, state: &RootState, checkpoint: Checkpoint) -> Option<Item> {
         let committee = &state.registry.committee;
         let sign_endorsement =
-            || Item::Endorsement(self.fleet.sign_endorsement(&committee.endorsers, checkpoint).into());
+            || Item::Endorsement(self.fleet.sign_endorsement(state.registry.get_endorsers(), checkpoint).into());
         committee.has_endorsers().then(sign_endorsement)
     }
 

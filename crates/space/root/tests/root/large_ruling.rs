@@ -20,12 +20,15 @@ struct UndecidedTail {
 }
 
 impl UndecidedTail {
-    /// The closing also changes the endorsers, so each ruling carries the former committee.
+    /// The committee changes after the closing, so each ruling carries the former committee.
     fn close_log() -> Self {
         let forge = Forge::new(&crate::network::create_spec(SATELLITE_COUNT, 6, LockRule::Unlock));
         let mut view = FillerLog::default();
         view.fill_to_size(ENTRIES_PER_CHECKPOINT * u64::from(SATELLITE_COUNT));
         let head = forge.fleet.close_disputed_log(&forge.genesis.create_snapshot(), &view, LOG);
+        let change = forge.fleet.sign_governance(1, vec![GovernanceAction::DisableWitnessVotes {}]);
+        let head =
+            forge.fleet.finalize_block(&head, |state| state.apply_governance(&forge.fleet.context, &change).unwrap());
         assert_eq!(head.state.registry.committee.epoch, 1);
         Self { forge, view, head }
     }
@@ -34,7 +37,7 @@ impl UndecidedTail {
         let mut view = FillerLog::default();
         view.fill_to_size(ENTRIES_PER_CHECKPOINT * u64::from(checkpoint_number));
         let anchor = self.forge.fleet.sign_anchor(&view, LOG, 0, 1..=5);
-        let endorsers = &self.forge.genesis.registry.committee.endorsers;
+        let endorsers = self.forge.genesis.registry.get_endorsers();
         let endorsement = self.forge.fleet.sign_endorsement(endorsers, *anchor.get_checkpoint());
         self.forge.sign_denial(signer, LOG, Some(EndorsedAnchor { anchor, endorsement }))
     }

@@ -82,11 +82,14 @@ impl ForkedRun {
         let Network { forge, replicas, now, .. } = &mut self.network;
         let gateway = replicas.get_mut(&PEER).unwrap();
         let head = gateway.get_snapshot();
-        let Some(committee) = head.find_denying_committee(&forge.fleet.create_verifier(), self.log) else { return };
+        if !head.state.chain.logs[&self.log].is_tail_undecided() {
+            return;
+        }
         let closing_branch = &self.branches[&head.state.chain.logs[&self.log].get_checkpoint(self.log).root];
         let branch = self.endorsed_branch.clone().unwrap_or(format!("{closing_branch}late"));
-        let exception = (branch.len() > closing_branch.len() && branch.starts_with(closing_branch))
-            .then(|| forge.endorse_branch(&committee.endorsers, self.log, closing_branch.len() as u64, &branch));
+        let exception = (branch.len() > closing_branch.len() && branch.starts_with(closing_branch)).then(|| {
+            forge.endorse_branch(forge.genesis.registry.get_endorsers(), self.log, closing_branch.len() as u64, &branch)
+        });
         self.branches.insert(compute_checkpoint(self.log, &branch).root, branch);
         for &signer in signers {
             let signed = forge.sign_denial(signer, self.log, exception.clone());

@@ -181,7 +181,7 @@ fn create_denial(branch: &str) -> Denial {
 }
 
 fn endorse_branch(branch: &str) -> Option<EndorsedAnchor> {
-    (!branch.is_empty()).then(|| FORGE.endorse_branch(&FORGE.genesis.registry.committee.endorsers, LOG, 0, branch))
+    (!branch.is_empty()).then(|| FORGE.endorse_branch(FORGE.genesis.registry.get_endorsers(), LOG, 0, branch))
 }
 
 /// The closing checkpoint is empty.

@@ -14,7 +14,7 @@ fn sign_endorsement(network: &Network, endorsers: &Endorsers, anchor: &Item) -> 
 }
 
 fn submit_endorsement(network: &mut Network, anchor: &Item) {
-    let endorsement = sign_endorsement(network, &network.fleet.genesis.registry.committee.endorsers, anchor);
+    let endorsement = sign_endorsement(network, network.fleet.genesis.registry.get_endorsers(), anchor);
     network.submit_item(&endorsement);
 }
 
@@ -28,14 +28,51 @@ fn list_records(network: &Network) -> Vec<(u64, bool)> {
 }
 
 #[test]
-fn merge_anchors_up_to_the_last_endorsed_one() {
+fn take_every_anchor_although_only_an_earlier_one_is_endorsed() {
     let mut network = create_network();
     let anchors = [0; 3].map(|center_index| network.create_anchor(center_index));
     anchors.iter().for_each(|anchor| network.submit_item(anchor));
     anchors[..2].iter().for_each(|anchor| submit_endorsement(&mut network, anchor));
     network.run_for(60_000);
-    assert_eq!(list_records(&network), [(2048, true), (3072, false)]);
+    assert_eq!(list_records(&network), [(3072, false)]);
     assert_eq!(network.get_leader(), (0, 1));
+}
+
+/// No block becomes final, so the center's interval grows, and the blocks of endorsements reach their limit.
+#[test]
+fn propose_anchors_at_the_same_times_whether_endorsements_are_late_or_absent() {
+    let [late_sizes, absent_sizes] = [true, false].map(|is_endorsed| {
+        let mut network = create_network();
+        let mut anchored_sizes = Vec::new();
+        for _ in 0..50 {
+            let anchor = network.create_anchor(0);
+            network.submit_item(&anchor);
+            for step in 0..12 {
+                network.run_for(4_000);
+                anchored_sizes.push(list_records(&network).last().unwrap().0);
+                if is_endorsed && step == 7 {
+                    submit_endorsement(&mut network, &anchor);
+                }
+            }
+        }
+        assert_eq!(list_records(&network).iter().any(|(_, is_endorsed)| *is_endorsed), is_endorsed);
+        assert_eq!(network.get_leader(), (0, 1));
+        anchored_sizes
+    });
+    assert_eq!(late_sizes, absent_sizes);
+}
+
+#[test]
+fn propose_anchor_after_a_pending_change_of_the_endorsers() {
+    let mut network = create_network();
+    let selection = GovernanceAction::SetEndorsers { centers: vec![NodeId(1001), NodeId(1002)], threshold: 2 };
+    network.submit_item(&Item::Governance(network.fleet.sign_governance(0, vec![selection]).into()));
+    network.run_for(30_000);
+    let anchor = network.create_anchor(0);
+    network.submit_item(&anchor);
+    submit_endorsement(&mut network, &anchor);
+    network.run_for(60_000);
+    assert_eq!((list_records(&network), network.get_leader()), (vec![(0, false), (1024, false)], (0, 1)));
 }
 
 #[test]
@@ -53,23 +90,11 @@ fn propose_anchor_without_waiting_and_its_late_endorsement_in_the_next_block() {
 }
 
 #[test]
-fn take_every_anchor_before_an_operation_that_can_close_the_log() {
-    let mut network = create_network();
-    let anchors = [0; 2].map(|center_index| network.create_anchor(center_index));
-    anchors.iter().for_each(|anchor| network.submit_item(anchor));
-    submit_endorsement(&mut network, &anchors[0]);
-    let closing = network.fleet.sign_governance(0, vec![GovernanceAction::CloseEpoch { log: TestFleet::LOG }]);
-    network.submit_item(&Item::Governance(closing.into()));
-    network.run_for(4_000);
-    assert_eq!(list_records(&network), [(2048, false)]);
-}
-
-#[test]
 fn drop_endorsement_of_other_endorsers_but_not_its_anchor() {
     let mut network = create_network();
     let anchor = network.create_anchor(0);
     network.submit_item(&anchor);
-    let endorsers = network.fleet.genesis.registry.committee.endorsers.clone();
+    let endorsers = network.fleet.genesis.registry.get_endorsers().clone();
     let subset = Endorsers { members: endorsers.members[..2].to_vec(), threshold: 2, ..endorsers.clone() };
     for other_endorsers in [Endorsers { epoch: 1, ..endorsers }, subset] {
         network.submit_item(&sign_endorsement(&network, &other_endorsers, &anchor));
@@ -95,8 +120,8 @@ fn refuse_proposal_that_strips_an_endorsement() {
         };
         network.faulty_leader = Some((0, Box::new(build_proposal)));
         anchors.iter().for_each(|anchor| network.submit_item(anchor));
-        submit_endorsement(&mut network, &anchors[0]);
+        submit_endorsement(&mut network, anchors.last().unwrap());
         network.run_for(15_000);
-        assert_eq!((list_records(&network), network.get_leader().0), (vec![(1024, true)], 1));
+        assert_eq!((list_records(&network), network.get_leader().0), (vec![(1024 * anchor_count, true)], 1));
     }
 }

@@ -49,7 +49,7 @@ fn apply_rulings(
     let log = get_log(FORKED_CENTER_INDEX);
     let committee = tree.find_denying_committee(state);
     let closing_size = state.get_log_size(log);
-    let endorse_branch = |branch| tree.forge.endorse_branch(&committee.endorsers, log, closing_size, branch);
+    let endorse_branch = |branch| tree.forge.endorse_branch(state.registry.get_endorsers(), log, closing_size, branch);
     let byzantine_denial = Denial { log, exception: anchors.last().map(|anchor| *anchor.get_checkpoint()) };
     let denials = honest_denials.iter().map(|(signer, denial)| (*signer, codec::decode(denial).unwrap()));
     let sign_denial = |(signer, denial): (NodeId, Denial)| SignedDenial {

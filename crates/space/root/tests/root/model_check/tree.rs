@@ -21,7 +21,7 @@ pub const QUORUM_SIZE: usize = 3;
 /// Each rank belongs to another gateway.
 pub fn create_forge(spec: &FleetSpec) -> Forge {
     let proposers = (0..spec.center_count).map(|index| get_log(index).center).collect();
-    Forge::without_first_endorser(&FleetSpec { proposers, ..spec.clone() })
+    Forge::new(&FleetSpec { proposers, ..spec.clone() })
 }
 
 /// Lists the keys under which `receiver` is shown the signatures of others. Its own is not among them, so it never

@@ -99,7 +99,7 @@ fn refuse_a_denial_that_no_ruling_can_keep() {
         EndorsedAnchor { endorsement: other.endorsement, ..named.clone() },
         EndorsedAnchor { endorsement: forged_endorsement, ..named.clone() },
         EndorsedAnchor { anchor: Anchor { range: other.anchor.range, ..named.anchor.clone() }, ..named.clone() },
-        FORGE.endorse_branch(&FORGE.genesis.registry.committee.endorsers, get_log(1), 0, "a"),
+        FORGE.endorse_branch(FORGE.genesis.registry.get_endorsers(), get_log(1), 0, "a"),
     ];
     let forged_denial = SignedDenial { signer: NodeId(2), ..sign_denial(3, "a") };
     for signed in
@@ -169,7 +169,7 @@ fn rule_with_the_voters_and_endorsers_of_the_dispute_after_a_committee_change() 
     let selection =
         GovernanceAction::SetEndorsers { centers: vec![get_log(3).center, get_log(4).center], threshold: 2 };
     let changes = [selection, GovernanceAction::DisableWitnessVotes {}].map(|action| sign_actions(vec![action]));
-    for change in changes.into_iter().chain([create_committee_change()]) {
+    for (change, committee_epoch) in changes.into_iter().chain([create_committee_change()]).zip([0, 1, 1]) {
         let (mut replica, _) = start_locked("a");
         let dispute = build_dispute(2, &["a", "b"]);
         let closing = build_closing(&dispute, 2);
@@ -178,8 +178,23 @@ fn rule_with_the_voters_and_endorsers_of_the_dispute_after_a_committee_change() 
         deliver_certificate(&mut replica, Phase::Commit, &change);
         let mut replica = restart_satellite(&mut replica);
         [2, 3].into_iter().for_each(|signer| deliver(&mut replica, Message::Denial(sign_denial(signer, "").into())));
-        assert_eq!((replica.get_status().committee_epoch, find_ruled_size(&replica)), (1, Some(1)));
+        assert_eq!((replica.get_status().committee_epoch, find_ruled_size(&replica)), (committee_epoch, Some(1)));
     }
+}
+
+/// The endorsers change during the dispute, so the log closes under others than have signed its root-final checkpoint.
+#[test]
+fn keep_checkpoint_of_former_endorsers_in_a_ruling() {
+    let (mut replica, _) = start_locked("a");
+    let selection =
+        GovernanceAction::SetEndorsers { centers: vec![get_log(3).center, get_log(4).center], threshold: 2 };
+    let change = build_item(&build_dispute(2, &["a", "b"]), 2, sign_actions(vec![selection]));
+    let closing = FORGE.fleet.sign_governance(1, vec![GovernanceAction::CloseEpoch { log: LOG }]);
+    let closing = build_item(&change, 2, Item::Governance(closing.into()));
+    deliver_blocks(&mut replica, &[&build_dispute(2, &["a", "b"]), &change, &closing]);
+    deliver_certificate(&mut replica, Phase::Commit, &closing);
+    [2, 3].into_iter().for_each(|signer| deliver(&mut replica, Message::Denial(sign_denial(signer, "").into())));
+    assert_eq!((replica.get_final_state().registry.get_endorsers().epoch, find_ruled_size(&replica)), (1, Some(1)));
 }
 
 /// Satellite 4 is Byzantine, satellite 3 is slow, and the hacked endorsers sign after the closing. The same messages arrive
