@@ -254,12 +254,7 @@ pub fn verify_satellite_statement(
     statement: &impl Statement,
     signature: &Ed25519Signature,
 ) -> Result<KeyStatus, ChainError> {
-    let committees = (0..).map_while(|epoch| verifier.get_committee(epoch).ok());
-    let keys_by_epoch: Vec<_> =
-        committees.map(|committee| Some(committee.get_satellite_keys(satellite)?.ed25519)).collect();
-    let is_member = keys_by_epoch.last().is_some_and(Option::is_some);
-    let mut keys: Vec<_> = keys_by_epoch.into_iter().rev().flatten().collect();
-    keys.dedup();
+    let (keys, is_member) = verifier.list_satellite_keys(satellite);
     match keys.iter().position(|key| verifier.get_context().verify_ed25519(key, statement, signature)) {
         Some(0) if is_member => Ok(KeyStatus::Current),
         Some(0) => Ok(KeyStatus::Retired),

@@ -54,8 +54,12 @@ impl Handover {
 impl RootSnapshot {
     /// Rebuilds every committee since genesis, the first one first. It ends early unless the snapshot is valid.
     pub fn list_committees(&self, genesis: &Genesis) -> impl Iterator<Item = Hashed<Committee>> {
-        let mut handovers = self.handovers.iter();
-        let first = genesis.registry.committee.clone();
+        self.list_committees_from(genesis.registry.committee.clone())
+    }
+
+    /// The same from `first`, one of those committees, on.
+    pub fn list_committees_from(&self, first: Hashed<Committee>) -> impl Iterator<Item = Hashed<Committee>> + use<'_> {
+        let mut handovers = self.handovers.iter().skip(first.epoch as usize);
         std::iter::successors(Some(first), move |committee| handovers.next()?.build_committee(committee))
     }
 }

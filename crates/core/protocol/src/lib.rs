@@ -19,6 +19,7 @@ mod chunked_update;
 pub mod codec;
 mod command;
 mod committee;
+mod committee_history;
 mod crypto;
 mod difference;
 mod dispute;

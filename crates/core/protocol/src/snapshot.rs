@@ -1,6 +1,6 @@
 //! Root heads and how they are verified from genesis.
 
-use crate::{change_history::ChangeHistory, codec::hash_value, derive::*, *};
+use crate::{change_history::ChangeHistory, codec::hash_value, committee_history::CommitteeHistory, derive::*, *};
 use parking_lot::Mutex;
 use std::{collections::VecDeque, sync::Arc};
 
@@ -60,17 +60,14 @@ pub struct RootVerifier {
 }
 
 struct VerifierMemory {
-    /// By epoch.
-    committees: Vec<Hashed<Committee>>,
-    /// The last one verified for each later committee. Every snapshot and proof repeats them all.
-    handovers: Vec<Handover>,
+    committees: CommitteeHistory,
     verified_heads: VecDeque<Hash>,
 }
 
 impl RootVerifier {
     pub fn new(genesis: &Genesis, scheme: Arc<dyn SignatureScheme>) -> Self {
-        let committees = vec![genesis.registry.committee.clone()];
-        let memory = VerifierMemory { committees, handovers: Vec::new(), verified_heads: VecDeque::new() };
+        let committees = CommitteeHistory::new(genesis.registry.committee.clone());
+        let memory = VerifierMemory { committees, verified_heads: VecDeque::new() };
         let RootSnapshot { head, state, .. } = genesis.create_snapshot();
         Self {
             context: genesis.create_context(scheme),
@@ -89,9 +86,12 @@ impl RootVerifier {
     }
 
     pub fn get_committee(&self, epoch: u32) -> Result<Hashed<Committee>, CertificateError> {
-        let committees = &self.memory.lock().committees;
-        let newest_epoch = committees.last().map_or(0, |committee| committee.epoch);
-        committees.get(epoch as usize).cloned().ok_or(CertificateError::UnknownCommittee { epoch, newest_epoch })
+        self.memory.lock().committees.get_committee(epoch)
+    }
+
+    /// See [`CommitteeHistory::list_satellite_keys`].
+    pub(crate) fn list_satellite_keys(&self, satellite: NodeId) -> (Vec<Ed25519PublicKey>, bool) {
+        self.memory.lock().committees.list_satellite_keys(satellite)
     }
 
     /// Verifies the consecutive committee changes from genesis, and trusts their committees from now on.
@@ -107,21 +107,12 @@ impl RootVerifier {
         if previous_epoch.checked_add(1) != Some(epoch) {
             return Err(WRONG_COMMITTEE);
         }
-        if self.memory.lock().handovers.get(previous_epoch as usize) == Some(handover) {
+        if self.memory.lock().committees.get_handover(previous_epoch) == Some(handover) {
             return Ok(());
         }
         let committee = handover.build_committee(&*self.get_committee(previous_epoch)?).ok_or(WRONG_COMMITTEE)?;
         self.verify_head(&handover.head)?;
-        let memory = &mut *self.memory.lock();
-        match memory.committees.get(epoch as usize) {
-            None => {
-                memory.committees.push(committee);
-                memory.handovers.push(handover.clone());
-            }
-            Some(known) if *known == committee => memory.handovers[previous_epoch as usize] = handover.clone(),
-            Some(_) => return Err(CertificateError::Malformed("handover contradicts a verified committee")),
-        }
-        Ok(())
+        self.memory.lock().committees.insert_handover(handover, &committee)
     }
 
     /// Checks that `head` is genesis or has a commit or fast certificate of a known committee.

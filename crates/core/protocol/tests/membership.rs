@@ -219,3 +219,17 @@ fn reconstruct_registries_across_admissions_and_replacement_of_every_voter() {
     let satellite_counts = history.get_versions().iter().map(|version| version.registry.list_satellites().len());
     assert_eq!(Vec::from_iter(satellite_counts), [4, 10, 6]);
 }
+
+#[test]
+fn rebuild_any_past_committee_in_any_order() {
+    let mut chain = Chain::new(&FleetSpec::new(4, 1));
+    (5..45).for_each(|number| chain.launch_satellites(number..=number));
+    let verifier = chain.fleet.create_verifier();
+    verifier.verify_snapshot(&chain.head).unwrap();
+    let expected = Vec::from_iter(chain.head.list_committees(&chain.fleet.genesis));
+    assert_eq!(expected.len(), 41);
+    for epoch in (0..41).map(|step| step * 17 % 41) {
+        assert_eq!(verifier.get_committee(epoch).as_ref(), Ok(&expected[epoch as usize]));
+    }
+    assert_eq!(verifier.get_committee(41), Err(CertificateError::UnknownCommittee { epoch: 41, newest_epoch: 40 }));
+}

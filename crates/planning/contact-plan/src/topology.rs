@@ -6,7 +6,7 @@
 use crate::{Contact, ContactPlan, MissionTime, NodeId};
 use fixedbitset::FixedBitSet;
 use std::collections::BTreeMap;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 
 const CONTACTS_PER_CHUNK: usize = 64;
 
@@ -17,7 +17,7 @@ pub type NodeTimes = BTreeMap<NodeId, MissionTime>;
 #[derive(Clone, Debug)]
 pub struct Topology {
     nodes: Vec<NodeId>,
-    /// The index in `nodes`, by node number.
+    /// The index in `nodes`, by node number. With a WAN, every center has that of the first one.
     indexes: Vec<Option<usize>>,
     /// Nodes with an index below this value vote.
     satellite_count: usize,
@@ -25,8 +25,8 @@ pub struct Topology {
     plan: ContactPlan,
     /// `latest_ends[i]` is the greatest end in the first `i + 1` chunks of the plan's contacts.
     latest_ends: Vec<MissionTime>,
-    /// Permanent edges, from the first center to each other center and back.
-    wan_edges: Vec<Edge>,
+    /// The indexes of the centers that the WAN joins.
+    wan_centers: Range<usize>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -63,8 +63,9 @@ impl Topology {
         let center_end = nodes.len();
         nodes.extend(non_voters);
         let mut indexes = vec![None; nodes.iter().map(|node| usize::from(node.0) + 1).max().unwrap_or(0)];
+        let wan_centers = if has_wan { satellite_count..center_end } else { 0..0 };
         for (index, node) in nodes.iter().enumerate() {
-            indexes[usize::from(node.0)] = Some(index);
+            indexes[usize::from(node.0)] = Some(if wan_centers.contains(&index) { wan_centers.start } else { index });
         }
         let latest_ends = (plan.get_contacts().chunks(CONTACTS_PER_CHUNK))
             .scan(MissionTime(0), |latest_end, chunk| {
@@ -72,12 +73,7 @@ impl Topology {
                 Some(*latest_end)
             })
             .collect();
-        let wan_centers = if has_wan { satellite_count + 1..center_end } else { 0..0 };
-        let wan_edges = wan_centers
-            .flat_map(|center| [(satellite_count, center), (center, satellite_count)])
-            .map(|(sender, receiver)| Edge { start: MissionTime(0), end: MissionTime(u64::MAX), sender, receiver })
-            .collect();
-        Self { nodes, indexes, satellite_count, plan: plan.clone(), latest_ends, wan_edges }
+        Self { nodes, indexes, satellite_count, plan: plan.clone(), latest_ends, wan_centers }
     }
 
     fn get_index(&self, node: NodeId) -> Option<usize> {
@@ -146,7 +142,8 @@ impl Topology {
     ) -> NodeTimes {
         let mut times = NodeTimes::new();
         self.run_flood(origin, start, quorum_size, phase_count, |node, time| {
-            times.insert(self.nodes[node], time);
+            let indexes = if self.wan_centers.contains(&node) { self.wan_centers.clone() } else { node..node + 1 };
+            times.extend(self.nodes[indexes].iter().map(|node| (*node, time)));
             if times.len() == self.nodes.len() { ControlFlow::Break(time) } else { ControlFlow::Continue(()) }
         });
         times
@@ -166,9 +163,6 @@ impl Topology {
         let news_bit = flood.get_news_bit();
         flood.knowledge[origin].insert(news_bit);
         flood.changed_nodes.push(origin);
-        for edge in &self.wan_edges {
-            flood.open_edge(edge);
-        }
         let mut edges = self.list_edges_after(start).peekable();
         let mut now = start;
         loop {

@@ -77,7 +77,7 @@ impl Radio {
 
     pub(crate) fn set_head(&mut self, head: &RootSnapshot) {
         if head.state.registry.committee != self.registry.committee {
-            for committee in head.list_committees(&self.identity.setup.genesis) {
+            for committee in head.list_committees_from(self.registry.committee.clone()) {
                 let satellites = committee.members.iter().chain(&committee.candidates);
                 self.past_satellite_keys.extend(satellites.map(|satellite| (satellite.id, satellite.keys.x25519)));
             }
