@@ -132,6 +132,18 @@ impl Topology {
         })
     }
 
+    /// Returns a lower bound of [`Self::compute_quorum_time`] for any origin and observer, without a flood: in each phase, all
+    /// voters of a quorum but one must receive something. Returns `start` if the plan has too few contacts.
+    pub fn compute_min_quorum_time(&self, start: MissionTime, quorum_size: usize, phase_count: usize) -> MissionTime {
+        let compute_phase_end = |start: MissionTime| {
+            let mut receivers = FixedBitSet::with_capacity(self.satellite_count);
+            let edges = self.list_edges_after(start).filter(|edge| edge.receiver < self.satellite_count);
+            let last_edge = edges.filter(|edge| !receivers.put(edge.receiver)).nth(quorum_size.checked_sub(2)?)?;
+            Some(last_edge.start.max(start))
+        };
+        (0..phase_count).try_fold(start, |time, _| compute_phase_end(time)).unwrap_or(start)
+    }
+
     /// Computes [`Self::compute_quorum_time`] for every observer in one flood.
     pub fn compute_quorum_times(
         &self,

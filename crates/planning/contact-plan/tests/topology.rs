@@ -38,7 +38,10 @@ fn match_floor_of_reference_implementation() {
                 let fields: Vec<&str> = row.split(',').collect();
                 let start = MissionTime(fields[0].parse::<u64>().unwrap() * 1000);
                 let center = NodeId(fields[1].parse().unwrap());
-                (topology.compute_quorum_time(center, center, start, 21, 2).unwrap().0 - start.0) / 1000
+                let end = topology.compute_quorum_time(center, center, start, 21, 2).unwrap();
+                let min_end = topology.compute_min_quorum_time(start, 21, 2);
+                assert!((start.add_ms(3_600_000)..=end).contains(&min_end), "{scenario}: bound {min_end} from {start}");
+                (end.0 - start.0) / 1000
             })
             .collect();
         waits_s.sort_unstable();

@@ -14,6 +14,7 @@ const REQUEST_INTERVAL_MS: u64 = 600_000;
 
 pub struct ValidatorFeed {
     snapshot: Arc<RootSnapshot>,
+    witnessed_block: Option<Arc<WitnessedBlock>>,
     witnessed_anchors: WitnessedAnchors,
     /// The open requests, each with the time at which it was last sent.
     sent_requests: Vec<(ResolutionRequest, MissionTime)>,
@@ -28,6 +29,7 @@ impl ValidatorFeed {
     pub fn new(replica: &Replica) -> Self {
         Self {
             snapshot: replica.get_snapshot().clone(),
+            witnessed_block: None,
             witnessed_anchors: WitnessedAnchors::default(),
             sent_requests: Vec::new(),
             sent_keys: BTreeSet::new(),
@@ -59,8 +61,10 @@ impl ValidatorFeed {
             messages.push(ValidatorMessage { center: None, message });
             self.witnessed_anchors.prune_anchors(&self.snapshot);
         }
-        let witnessed = replica.get_witnessed_block();
-        let anchors = witnessed.map(|block| self.witnessed_anchors.insert_block(&self.snapshot, block));
+        let is_new = |block: &&_| self.witnessed_block.as_ref().is_none_or(|known| !Arc::ptr_eq(known, block));
+        let anchors = replica.get_witnessed_block().filter(is_new).map(|block| {
+            self.witnessed_anchors.insert_block(&self.snapshot, self.witnessed_block.insert(Arc::clone(block)))
+        });
         let broadcasts = anchors.and_then(create_witnessed_message).into_iter().chain(self.poll_requests(now, replica));
         messages.extend(broadcasts.map(|message| ValidatorMessage { center: None, message }));
         let previous_revocations = std::mem::take(&mut self.sent_revocations);

@@ -61,6 +61,8 @@ struct Timer {
     start: MissionTime,
     leg_count: usize,
     leg_end: MissionTime,
+    /// A lower bound of the first leg's length, until that is computed.
+    min_leg_ms: Option<u64>,
 }
 
 #[derive(Clone)]
@@ -118,7 +120,7 @@ impl Deadlines {
         if let Some(timeout_ms) = self.fixed_timeout_ms {
             return now >= start.add_ms(timeout_ms);
         }
-        let restarted = Timer { start, leg_count: 0, leg_end: start.add_ms(LEG_MARGIN_MS) };
+        let restarted = Timer { start, leg_count: 0, leg_end: start.add_ms(LEG_MARGIN_MS), min_leg_ms: None };
         let mut timer = self
             .timers
             .get(&(expectation, proposer))
@@ -128,10 +130,18 @@ impl Deadlines {
         let (legs, attempt_count) = expectation.get_legs();
         let total_leg_count = legs.len() * (attempt_count + failed_view_count);
         let compute_earliest_end = |timer: &Timer| {
-            timer.leg_end.add_ms(total_leg_count.saturating_sub(timer.leg_count) as u64 * LEG_MARGIN_MS)
+            let margins_ms = total_leg_count.saturating_sub(timer.leg_count) as u64 * LEG_MARGIN_MS;
+            timer.leg_end.add_ms(margins_ms + timer.min_leg_ms.unwrap_or(0))
         };
         while compute_earliest_end(&timer) <= now && timer.leg_count < total_leg_count {
             let leg = legs[timer.leg_count % legs.len()];
+            // A voting leg is a flood of the whole fleet's votes, and most waits end before this bound.
+            if leg == Leg::Voting && timer.leg_count == 0 && timer.min_leg_ms.take().is_none() {
+                let end =
+                    self.base_topology.compute_min_quorum_time(timer.leg_end, registry.committee.get_quorum_size(), 2);
+                timer.min_leg_ms = Some(end.get_ms_since(timer.leg_end).min(MAX_VOTING_MS));
+                continue;
+            }
             timer.leg_end = self.compute_leg_end(registry, leg, proposer, timer.leg_end).add_ms(LEG_MARGIN_MS);
             timer.leg_count += 1;
         }

@@ -68,11 +68,9 @@ impl HeartbeatTable {
         self.0.insert(signed.heartbeat.source, HeldHeartbeat { signed, arrival: now, is_indirect: false });
     }
 
-    /// Records that the newest heartbeat of `source` has come from `peer` to `node`.
-    pub fn record_sender(&mut self, source: Proposer, peer: NodeId, node: NodeId) {
-        if let (Some(held), Proposer::Node(signer)) = (self.0.get_mut(&source), source) {
-            held.is_indirect = signer.is_center() && signer != peer && signer != node;
-        }
+    /// Records that the newest heartbeat of `source`, another gateway, has come from a third node.
+    pub fn mark_indirect(&mut self, source: Proposer) {
+        self.0.entry(source).and_modify(|held| held.is_indirect = true);
     }
 
     /// On a gateway: returns whether another gateway is alive, and the WAN does not deliver its heartbeats.

@@ -51,6 +51,7 @@ pub(crate) struct Session {
     pub knowledge: Option<Knowledge>,
     /// When the last summary from the peer was applied.
     pub summary_received: Option<MissionTime>,
+    pub open_time: MissionTime,
     pub last_activity: MissionTime,
     /// The replica's revision at which there was nothing to send.
     pub idle_revision: Option<u64>,
@@ -93,6 +94,7 @@ impl Session {
             self.one_way_deadline = Some(now.add_ms(SUMMARY_TIMEOUT_MS));
         }
         self.kind = Some(kind);
+        self.open_time = now;
         self.last_activity = now;
         self.is_summary_due = true;
         self.idle_revision = None;
@@ -142,7 +144,7 @@ impl Session {
         times
             .into_iter()
             .flatten()
-            .chain([&mut self.last_activity, &mut self.penalty_start])
+            .chain([&mut self.open_time, &mut self.last_activity, &mut self.penalty_start])
             .for_each(|time| *time = now.min(*time));
     }
 

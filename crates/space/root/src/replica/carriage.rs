@@ -4,7 +4,7 @@
 //! anchor only to complain about a proposer that omits it.
 
 use super::{Replica, Verdict, send::STALL_TIMEOUT_MS};
-use crate::{Item, MINUTE_MS, Message, PackedBlock, PackedCertificate, SessionKind};
+use crate::{Heartbeat, Item, MINUTE_MS, Message, PackedBlock, PackedCertificate, Proposer, SessionKind};
 use crate::{item::ItemKey, packed_certificate::UnpackError, summary::Knowledge};
 use orbital_protocol::*;
 use std::sync::Arc;
@@ -32,6 +32,16 @@ impl Replica {
         self.heartbeats.has_indirect_gateway(now)
     }
 
+    /// A heartbeat from before the WAN session with its signer shows no partition. After a start, any peer may deliver it first.
+    pub(super) fn record_heartbeat_sender(&mut self, heartbeat: &Heartbeat, peer: NodeId) {
+        let Proposer::Node(signer) = heartbeat.source else { return };
+        let precedes_session = (self.sessions.get(&signer))
+            .is_some_and(|session| session.kind == Some(SessionKind::Wan) && heartbeat.time <= session.open_time);
+        if signer.is_center() && signer != peer && signer != self.config.node && !precedes_session {
+            self.heartbeats.mark_indirect(heartbeat.source);
+        }
+    }
+
     /// Returns whether the pass with `peer` is direct, and such passes have recently sufficed to finalize a block.
     pub fn is_pass_direct(&self, peer: NodeId) -> bool {
         let is_stalled = self
@@ -55,12 +65,18 @@ impl Replica {
 
     /// Validators send an anchor to every gateway, and the gateway of their center repeats it. In a large fleet no other echoes it,
     /// until a summary shows that a gateway lacks it.
-    pub(super) fn suppress_echo(&mut self, item: Item) {
+    pub(super) fn suppress_echo(&mut self, item: Item, previous_revision: u64) {
         let is_foreign = item.as_anchor().is_some_and(|anchor| anchor.get_checkpoint().log.center != self.config.node);
-        if is_foreign && self.is_fleet_large() {
-            let message = Message::Item(item);
-            let sessions = self.sessions.values_mut().filter(|session| session.kind == Some(SessionKind::Wan));
-            sessions.filter_map(|session| session.knowledge.as_mut()).for_each(|peer| peer.record_message(&message));
+        if !is_foreign || !self.is_fleet_large() {
+            return;
+        }
+        let message = Message::Item(item);
+        let has_evidence = self.list_pending_evidence().next().is_some();
+        for session in self.sessions.values_mut().filter(|session| session.kind == Some(SessionKind::Wan)) {
+            session.knowledge.iter_mut().for_each(|peer| peer.record_message(&message));
+            if session.idle_revision == Some(previous_revision) && !has_evidence {
+                session.idle_revision = Some(self.revision);
+            }
         }
     }
 

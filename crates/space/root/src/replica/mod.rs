@@ -129,6 +129,8 @@ pub struct Replica {
     votes: [VoteTable; PHASE_COUNT],
     /// How many votes have ever entered `votes`.
     vote_count: u64,
+    /// The phase and voter of the last of those, oldest first.
+    recent_votes: VecDeque<(Phase, NodeId)>,
     complaints: BTreeMap<Complaint, BTreeMap<NodeId, BlsSignature>>,
     /// The reports of the current view.
     reports: BTreeMap<NodeId, SignedReport>,
@@ -215,6 +217,7 @@ impl Replica {
             adopted_locks: Vec::new(),
             votes: Default::default(),
             vote_count: 0,
+            recent_votes: VecDeque::new(),
             complaints: BTreeMap::new(),
             reports: BTreeMap::new(),
             equivocation: None,
@@ -268,11 +271,12 @@ impl Replica {
     /// Adds an item from a validator or an operator. Returns whether it is valid and new.
     pub fn submit_item(&mut self, now: MissionTime, item: Item) -> bool {
         self.set_time(now);
+        let revision = self.revision;
         let verdict = self.receive_item(&item);
         match &verdict {
             Verdict::Invalid(error) => tracing::warn!(node = %self.config.node, %error, "rejected a root item"),
             Verdict::Deferred => self.defer_item(item),
-            Verdict::Accepted => self.suppress_echo(item),
+            Verdict::Accepted => self.suppress_echo(item, revision),
             Verdict::Ignored => {}
         }
         self.advance_state();

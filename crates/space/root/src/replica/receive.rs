@@ -244,10 +244,10 @@ impl Replica {
                 if let Message::Block(signed) = message {
                     session.last_block = Some(signed.block.compute_id().hash);
                 }
-                if let Message::Heartbeat(signed) = message {
-                    self.heartbeats.record_sender(signed.heartbeat.source, peer, self.config.node);
-                }
                 let is_from_wan = session.kind == Some(SessionKind::Wan);
+                if let Message::Heartbeat(signed) = message {
+                    self.record_heartbeat_sender(&signed.heartbeat, peer);
+                }
                 self.form_certificates();
                 self.record_origin(peer, is_from_wan, message, revision, progress);
             }

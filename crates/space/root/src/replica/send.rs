@@ -356,12 +356,15 @@ impl Replica {
             (Phase::Prepare, peer.progress.certified),
         ];
         let votes = phases.into_iter().flat_map(|(phase, peer_certified)| {
-            let votes = self.get_votes(phase).list_votes_above(self.get_certified(phase).into());
-            votes.filter(move |vote| get_vote_position(vote) > peer_certified)
+            let certified = peer_certified.max(self.get_certified(phase).into());
+            self.list_votes_since(phase, peer.drained_vote_count)
+                .filter(move |vote| get_vote_position(vote) > certified)
         });
         let batch =
             collect_batch(votes.filter(|vote| !peer.has_vote(vote) && peer.has_block(&vote.statement.block)).copied());
-        peer.drained_vote_count = batch.is_none().then_some(self.vote_count);
+        if batch.is_none() {
+            peer.drained_vote_count = Some(self.vote_count);
+        }
         batch.map(Message::Votes)
     }
 

@@ -3,14 +3,33 @@
 use super::Replica;
 use crate::{CheckpointLock, Complaint, Report, SignedReport, lock::LockCheck};
 use orbital_protocol::*;
+use std::collections::BTreeSet;
 
 /// A peer that has been quiet for this long is not in the middle of a transfer.
 const TRANSFER_TIMEOUT_MS: u64 = 5 * crate::SECOND_MS;
 
+/// A session that lags by more votes compares all. A fleet of 648 casts this many in about ten minutes.
+const MAX_RECENT_VOTE_COUNT: usize = 256;
+
 impl Replica {
+    /// Lists the votes of `phase` by voter. It may omit those that were among the first `known_count` of this replica.
+    pub(super) fn list_votes_since(&self, phase: Phase, known_count: Option<u64>) -> impl Iterator<Item = &Vote> {
+        let table = self.get_votes(phase);
+        let start =
+            known_count.and_then(|count| self.recent_votes.len().checked_sub((self.vote_count - count) as usize));
+        let recent = start.into_iter().flat_map(|start| self.recent_votes.range(start..));
+        let voters = BTreeSet::from_iter(recent.filter(|recent| recent.0 == phase).map(|recent| recent.1));
+        let all_votes = start.is_none().then(|| table.list_votes()).into_iter().flatten();
+        all_votes.chain(voters.into_iter().filter_map(|voter| table.get_vote(voter)))
+    }
+
     pub(super) fn insert_vote(&mut self, vote: Vote) {
         self.votes[vote.statement.phase as usize].insert_vote(vote);
         self.vote_count += 1;
+        if self.recent_votes.len() == MAX_RECENT_VOTE_COUNT {
+            self.recent_votes.pop_front();
+        }
+        self.recent_votes.push_back((vote.statement.phase, vote.voter));
         self.needs_certificate_check = true;
         self.needs_base_check |= vote.statement.phase == Phase::Witness;
         self.revision += 1;

@@ -59,6 +59,43 @@ fn echo_an_anchor_of_another_center_only_after_a_summary_without_it() {
 }
 
 #[test]
+fn take_no_heartbeat_from_before_a_wan_session_for_a_partition() {
+    let forge = Forge::new(&FleetSpec::new(4, 3));
+    let signer = NodeId(1003);
+    let mut gateway = start_gateway(&forge, &[]);
+    gateway.open_session(MissionTime(10 * MINUTE_MS), signer, SessionKind::Wan);
+    for (minutes, expected) in [(5, false), (15, true)] {
+        let (time, now) = (MissionTime(minutes * MINUTE_MS), MissionTime((minutes + 6) * MINUTE_MS));
+        let heartbeat = Heartbeat { source: Proposer::Node(signer), time, silent_proposers: Vec::new() };
+        let signature = forge.fleet.context.sign_bls(&*forge.create_signer(signer), &heartbeat);
+        let signed = SignedHeartbeat { heartbeat, authorization: Authorization::Node(signature) };
+        gateway.handle_message(now, PEER, Message::Heartbeat(Arc::new(signed)));
+        assert_eq!(gateway.is_wan_partitioned(now), expected, "heartbeat of minute {minutes}");
+    }
+}
+
+#[test]
+fn send_each_vote_once_however_many_arrive_between_polls() {
+    let forge = Forge::new(&FleetSpec::new(600, 3));
+    let chain = forge.build_chain(&forge.get_genesis_block(), 0, 1);
+    let mut gateway = start_gateway(&forge, &chain);
+    let peer = NodeId(1003);
+    gateway.open_session(MissionTime::ZERO, peer, SessionKind::Wan);
+    gateway.handle_message(MissionTime::ZERO, peer, Message::Summary(Arc::default()));
+    for voters in [1..2, 2..50, 50..350, 350..351].map(Vec::from_iter) {
+        for batch in voters.chunks(32) {
+            deliver(&mut gateway, Message::Votes(forge.sign_votes(Phase::Prepare, &chain[0], batch)));
+        }
+        let sent =
+            std::iter::from_fn(|| gateway.poll_message(MissionTime::ZERO, peer)).flat_map(|message| match message {
+                Message::Votes(votes) => votes,
+                _ => Vec::new(),
+            });
+        assert_eq!(Vec::from_iter(sent.map(|vote| vote.voter.0)), voters);
+    }
+}
+
+#[test]
 fn anchor_less_often_only_in_a_large_fleet_with_many_centers() {
     let get_interval_minutes = |(satellite_count, center_count)| {
         create_fleet_spec(satellite_count, center_count, &Default::default(), true).parameters.anchor_interval_ms
