@@ -109,6 +109,7 @@ were not measured with it.
 | | [orbit-data-over-time](orbit-data-over-time.md) | Each element set from its epoch, and ephemerides |
 | | [campaigns](campaigns.md) | One approval for many orders, and what lowered the forecast's error |
 | | [causal-delivery](causal-delivery.md) | One store and one barrier instead of a rule per cancellation race |
+| | [exclusion-groups](exclusion-groups.md) | Replacements and late decisions through one record on board |
 | | [command-sequences](command-sequences.md) | One signature and one proof for many commands, which stay single entries |
 | | [pass-bytes](pass-bytes.md) | Which satellites carry others' data, and how far apart a large fleet's blocks are |
 | | [cancellation-admission](cancellation-admission.md) | Validators bound open cancellations, so that no node evicts one |

@@ -57,6 +57,8 @@ class CommandStatus:
     cancellation_request: Json | None = None
     # The server's unproven account: the "awaited" event, its "expected_ms" and a "text".
     explanation: Json = field(default_factory=dict)
+    # The server's unproven list of its replacements, alternatives and selections, under "orders". None without any.
+    group: Json | None = None
 
     @property
     def order(self) -> Json:
@@ -77,6 +79,11 @@ class OrderOptions(TypedDict, total=False):
     execute_at_ms: int | None
     tolerance_ms: int | None
     predecessor: str | None
+    # At most one of these. The command runs instead of the named one if it is on board in time, or with the other two
+    # only after select_command. It needs an approver.
+    replaces: str | None
+    alternative_to: str | None
+    on_selection: bool
 
 
 class Client:
@@ -264,6 +271,17 @@ class Client:
         order = json.loads(_native.create_confirmation(json.dumps(target), secrets.token_bytes(16), boot, class_json))
         return self._submit_request("commands", action, order)
 
+    def select_command(self, command_id: str, *, none: bool = False) -> str:
+        """Let this command run and no other of its group, or with `none` no command of that group.
+
+        Return the selection's identifier. It awaits the same call by a second person, and holds once it is "executed".
+        """
+        action, _, target = self._prepare_request(command_id, "select_none" if none else "select")
+        order = action["order"] | {"nonce": secrets.token_hex(16)}
+        is_expected = order["action"] == {"kind": "select", "choice": None if none else command_id}
+        require(is_expected and _is_in_group(order, target), f"the server drafted another selection: {order}")
+        return self._submit_request("commands", action, order)
+
     def get_command(self, command_id: str) -> CommandStatus:
         return self._verify_report(command_id, self._fetch_report(command_id))
 
@@ -417,6 +435,7 @@ class Client:
             report["actions"],
             report["cancellation_request"],
             report["explanation"],
+            report.get("group"),
         )
 
     def _get_reader(self, center: int) -> LogReader:
@@ -466,6 +485,9 @@ class Client:
         execute_at: datetime | str | None = None,
         tolerance_ms: int | None = None,
         predecessor: str | None = None,
+        replaces: str | None = None,
+        alternative_to: str | None = None,
+        on_selection: bool = False,
     ) -> Json:
         overview = self.get_overview()
         incarnations = {item["satellite"]: item["incarnation"] for item in overview["satellites"]}
@@ -485,6 +507,19 @@ class Client:
             "reason": reason,
             "action": action,
         }
+        if (replaces is not None) + (alternative_to is not None) + on_selection > 1:
+            raise ValueError("replaces, alternative_to and on_selection exclude each other")
+        if on_selection:
+            link: Json = {"first": None, "revision": 0, "is_alternative": True, "rivals": []}
+            order |= {"group": link, "needs_approver": True}
+        elif (rival_id := replaces if replaces is not None else alternative_to) is not None:
+            permission, _, rival = self._prepare_request(rival_id, "replace" if replaces else "add_alternative")
+            if rival["satellite"] != satellite:
+                raise ValueError(f"command {rival_id} is for satellite {rival['satellite']}, expected {satellite}")
+            link = permission["group"]
+            order |= {"group": link, "needs_approver": True}
+            is_expected = link["rivals"][0]["id"] == rival_id and link["is_alternative"] == (replaces is None)
+            require(is_expected and _is_in_group(order, rival), f"the server drafted another group: {link}")
         return order | {"not_after": self._orders.compute_window_end(order, valid_for_ms is None, overview["time_ms"])}
 
     def _select_time(self, name: str, utc: datetime | str | None, time_ms: int | None) -> int | None:
@@ -558,6 +593,12 @@ def _require_permission(action: Json) -> Json:
     if not action["is_allowed"]:
         raise ApiError(action["code"], action["text"])
     return action
+
+
+def _is_in_group(order: Json, member: Json) -> bool:
+    first = (member.get("group") or {}).get("first")
+    group_id = first["id"] if first else compute_command_id(member)
+    return bool((order["satellite"], order["group"]["first"]["id"]) == (member["satellite"], group_id))
 
 
 def _create_cancellation(target: Json) -> Json:

@@ -2,7 +2,7 @@
 
 use orbital_config::UtcScale;
 use orbital_orders::{Decoding, Dictionaries};
-use orbital_protocol::{CommandAction, CommandOrder, Genesis, Hashed, Registry, quote_text};
+use orbital_protocol::{CommandAction, CommandOrder, Genesis, GroupRole, Hashed, Registry, quote_text};
 use std::path::PathBuf;
 
 pub struct TextContext {
@@ -39,12 +39,24 @@ impl TextContext {
     pub fn format_order(&self, order: &CommandOrder) -> String {
         let decoded = self.dictionaries.decode_order(&self.registry, order);
         let decoded = decoded.filter(|decoded| !matches!(decoded, Decoding::Undecodable { .. }));
-        format!("{}{}", format_action(order, decoded.as_ref()), format_reason(order))
+        let link = format_group_link(order).map_or(String::new(), |link| format!("  {link}"));
+        format!("{}{link}{}", format_action(order, decoded.as_ref()), format_reason(order))
     }
 }
 
 pub fn format_reason(order: &CommandOrder) -> String {
     order.extensions.reason.as_ref().map_or(String::new(), |reason| format!("  reason {}", quote_text(reason)))
+}
+
+/// Returns the signed condition of a replacement or an alternative.
+pub fn format_group_link(order: &CommandOrder) -> Option<String> {
+    let named = order.list_rivals().first().map(|rival| rival.id).or(order.get_group_id());
+    match (order.get_group_role(), named) {
+        (GroupRole::Replacement, Some(id)) => Some(format!("replaces {id}")),
+        (GroupRole::Alternative, Some(id)) => Some(format!("only if selected, instead of {id}")),
+        (GroupRole::Alternative, None) => Some("only if selected".into()),
+        _ => None,
+    }
 }
 
 pub fn format_action(order: &CommandOrder, decoded: Option<&Decoding>) -> String {
@@ -59,6 +71,10 @@ pub fn format_action(order: &CommandOrder, decoded: Option<&Decoding>) -> String
             format!("cancel {}", format_cancelled_ids(order))
         }
         (CommandAction::Confirm { boot, .. }, _) => format!("confirm {target} in boot {boot}"),
+        (CommandAction::Select { choice: Some(choice) }, _) => format!("select {choice}"),
+        (CommandAction::Select { choice: None }, _) => {
+            format!("select none in the group of {}", order.get_group_id().unwrap_or_default())
+        }
     }
 }
 

@@ -9,6 +9,7 @@ mod explanations;
 mod forwarding;
 mod governance;
 mod governance_preconditions;
+mod groups;
 mod history;
 mod history_timing;
 mod launches;

@@ -537,9 +537,10 @@ components:
     RefusalReason:
       description: Why the caller may not approve, cancel or confirm.
       enum: [null, missing-role, already-signed, already-approved, part-of-campaign, author-revoked, unsigned, orphaned, expired, wrong-incarnation,
-             invalid, cancellation-requested, too-late, not-held, wrong-boot, not-cancellable, not-a-signer, unknown-target, nothing-to-cancel]
+             invalid, cancellation-requested, too-late, not-held, wrong-boot, not-cancellable, not-a-signer, unknown-target, nothing-to-cancel,
+             no-group, not-approved, superseded, member-unreported]
     Actions:
-      description: Whether the token's principal may `approve`, `cancel` and, except for a campaign, `confirm` now.
+      description: Whether the token's principal may `approve`, `cancel` and, except for a campaign, `confirm` now. A single command also has `replace`, `add_alternative`, `select` and `select_none`.
       type: object
       required: [approve, cancel]
       additionalProperties:
@@ -549,12 +550,16 @@ components:
           is_allowed: { type: boolean }
           effect:
             description: What the signature does. The order of a request must have `needs_approver`.
-            enum: [null, release, cancel, confirm, request-cancellation, request-confirmation, request-approval]
+            enum: [null, release, cancel, confirm, request-cancellation, request-confirmation, request-approval,
+                   select, select-none, request-selection, request-selection-of-none]
           request: { type: [string, "null"], description: Another person's request. Approve it instead of issuing a new order. }
           reason: { $ref: "#/components/schemas/RefusalReason" }
           code: { type: [string, "null"], description: The error code with which the server would refuse the submission. }
           text: { type: string, description: The effect or the reason in words. }
           command_ids: { type: array, description: The commands of a campaign that the action covers. }
+          group: { type: object, description: "Of `replace` and `add_alternative`: the `group` of the new order, which also has `needs_approver`." }
+          order: { type: object, description: "Of `select` and `select_none`: the order to sign, after a random `nonce` has replaced its zeros." }
+          order_hex: { type: string, description: The encoding of `order`. Its first 16 bytes are the nonce. }
           format: { enum: [3, 4], description: "Of `cancel`. With 3, sign one `cancel` order per command. With 4, a `cancel-commands` order with each `command` as evidence has authority too." }
     Page:
       type: object
@@ -615,7 +620,7 @@ components:
       description: From `accepted` on, the value is one that the target has signed.
       enum: [awaiting-approval, withdrawn, awaiting-root, awaiting-uplink, uplinked, window-ended, outcome-unknown, contested,
              orphaned, accepted, executed, failed, expired, cancelled, cancelled-too-late, wrong-incarnation,
-             predecessor-failed, unauthorized, held, missed, effect-unknown, wrong-boot, forwarded]
+             predecessor-failed, unauthorized, held, missed, effect-unknown, wrong-boot, forwarded, replaced, not-selected, preempted]
     Signers:
       type: array
       description: The principals whose signatures verify, under the names and keys of their time.
@@ -681,6 +686,16 @@ components:
         signers: { $ref: "#/components/schemas/Signers" }
         cancellations: { $ref: "#/components/schemas/Requests" }
         confirmations: { $ref: "#/components/schemas/Requests" }
+        group:
+          description: Its replacements, alternatives and selections. At most one command of a group runs.
+          type: [object, "null"]
+          required: [id, orders]
+          properties:
+            orders:
+              $ref: "#/components/schemas/Requests"
+              items:
+                required: [role, revision, choice]
+                properties: { role: { enum: [original, replacement, alternative, selection] } }
         held_boot: { type: [string, "null"], description: The boot that a confirmation must name. }
         unread_centers: { type: array, description: They may have logged more about it., items: { $ref: "#/components/schemas/Node" } }
         claimed_location:
@@ -702,7 +717,7 @@ components:
           type: object
           required: [awaited, expected_ms, is_run_unknown, obstacles, forecast_state, warnings, text]
           properties:
-            awaited: { enum: [null, approval, root-finality, quorum, uplink, acceptance, capacity, image-upload, start, confirmation, cancellation, outcome] }
+            awaited: { enum: [null, approval, root-finality, quorum, uplink, acceptance, capacity, image-upload, start, confirmation, selection, cancellation, outcome] }
             expected_ms: { type: [integer, "null"] }
             is_run_unknown: { type: boolean, description: "It may have taken effect, and its target has not signed that it has." }
             obstacles:
@@ -714,7 +729,8 @@ components:
                 properties:
                   kind:
                     enum: [cancelled, contested, fork-lost, epoch-closed, unapprovable, deadline-passed, wrong-incarnation, voided, voiding-pending,
-                           cancellation-pending, cancellation-uncertain, cancellation-voided, predecessor-stopped, image-missing, stalled]
+                           cancellation-pending, cancellation-uncertain, cancellation-voided, predecessor-stopped, image-missing, stalled,
+                           preempted, decision-pending, unselected, selection-pending]
                   text: { type: string }
             forecast_state: { enum: [available, none, unknown], description: "`unknown`: it could have a forecast, but an input was not read." }
             warnings: { type: array, description: The sentences of `text` that apply even beside a forecast., items: { type: string } }

@@ -7,7 +7,8 @@ use orbital_protocol::{MissionTime, NodeId};
 use std::fmt;
 
 const COLUMNS: [&str; 4] = ["submit_s", "center", "satellite", "kind"];
-const OPTIONAL_COLUMNS: [&str; 4] = ["execute_s", "cancel_s", "expire_s", "predecessor"];
+const OPTIONAL_COLUMNS: [&str; 7] =
+    ["execute_s", "cancel_s", "expire_s", "predecessor", "replaces", "alternative_to", "select_s"];
 const OTHER_TIME_UNIT: Qualifier = Qualifier {
     words: &["execute", "cancel", "expire"],
     neutral_values: &[],
@@ -54,6 +55,12 @@ pub struct ScenarioCommand {
     pub expiry_time: Option<MissionTime>,
     /// The index of an earlier row for the same satellite, which must run first.
     pub predecessor: Option<usize>,
+    /// The index of an earlier row for the same satellite, instead of which this one runs.
+    pub replaces: Option<usize>,
+    /// Like `replaces`, and it runs only once it is selected.
+    pub alternative_to: Option<usize>,
+    /// When the operators select it through the same center.
+    pub select_time: Option<MissionTime>,
 }
 
 impl ScenarioCommand {
@@ -68,7 +75,15 @@ impl ScenarioCommand {
             cancel_time: None,
             expiry_time: None,
             predecessor: None,
+            replaces: None,
+            alternative_to: None,
+            select_time: None,
         }
+    }
+
+    /// Returns the earlier row whose group this one joins.
+    pub fn get_rival(&self) -> Option<usize> {
+        self.replaces.or(self.alternative_to)
     }
 }
 
@@ -80,8 +95,21 @@ pub fn parse_commands(text: &str, fleet: FleetSize) -> Result<Vec<ScenarioComman
     })?;
     let [submit_s, center, satellite, kind] =
         COLUMNS.map(|name| table.require_column(&[name]).map_err(|reason| add_expectation(&reason)));
-    let [execute_s, cancel_s, expire_s, predecessor] = OPTIONAL_COLUMNS.map(|name| table.find_column(&[name]));
-    let columns = [submit_s?, center?, satellite?, kind?, execute_s?, cancel_s?, expire_s?, predecessor?];
+    let [execute_s, cancel_s, expire_s, predecessor, replaces, alternative_to, select_s] =
+        OPTIONAL_COLUMNS.map(|name| table.find_column(&[name]));
+    let columns = [
+        submit_s?,
+        center?,
+        satellite?,
+        kind?,
+        execute_s?,
+        cancel_s?,
+        expire_s?,
+        predecessor?,
+        replaces?,
+        alternative_to?,
+        select_s?,
+    ];
     table.reject_qualifiers(&columns, &[OTHER_TIME_UNIT])?;
     let commands = table.parse_rows(|row| parse_command(row, columns, fleet))?;
     for (index, command) in commands.iter().enumerate() {
@@ -90,6 +118,17 @@ pub fn parse_commands(text: &str, fleet: FleetSize) -> Result<Vec<ScenarioComman
         {
             return Err(format!(
                 "predecessor {predecessor} of command {index} is not an earlier command for its satellite"
+            ));
+        }
+        let can_join = |earlier: &ScenarioCommand| {
+            earlier.satellite == command.satellite
+                && earlier.submit_time <= command.submit_time
+                && command.kind != CommandKind::Routine
+                && command.replaces.zip(command.alternative_to).is_none()
+        };
+        if command.get_rival().is_some_and(|rival| !commands[..index].get(rival).is_some_and(can_join)) {
+            return Err(format!(
+                "command {index} must be hazardous, and name in either replaces or alternative_to an earlier command for its satellite"
             ));
         }
     }
@@ -107,8 +146,20 @@ fn parse_kind(field: &str) -> Result<CommandKind, String> {
         .ok_or_else(|| format!("kind `{field}` is not burn, key-rotation, software-load or routine"))
 }
 
-fn parse_command(row: &Row, columns: [Column; 8], fleet: FleetSize) -> Result<ScenarioCommand, String> {
-    let [submit_s, center, satellite, kind, execute_s, cancel_s, expire_s, predecessor] = columns;
+fn parse_command(row: &Row, columns: [Column; 11], fleet: FleetSize) -> Result<ScenarioCommand, String> {
+    let [
+        submit_s,
+        center,
+        satellite,
+        kind,
+        execute_s,
+        cancel_s,
+        expire_s,
+        predecessor,
+        replaces,
+        alternative_to,
+        select_s,
+    ] = columns;
     let submit_time = parse_time(row, submit_s)?;
     let parse_later_time = |column: Column| {
         if row.get_field(column).is_empty() {
@@ -130,9 +181,11 @@ fn parse_command(row: &Row, columns: [Column; 8], fleet: FleetSize) -> Result<Sc
     if expiry_time.is_some_and(|expiry_time| execute_time > Some(expiry_time)) {
         return Err("expire_s is before execute_s".to_owned());
     }
-    let predecessor = match row.get_field(predecessor) {
-        "" => None,
-        field => Some(parse_integer(field).ok_or_else(|| format!("predecessor `{field}` is not a command's number"))?),
+    let parse_index = |column: Column| match row.get_field(column) {
+        "" => Ok(None),
+        field => {
+            parse_integer(field).map(Some).ok_or_else(|| format!("{} `{field}` is not a command's number", column.name))
+        }
     };
     let parse_node = |column: Column| {
         let field = row.get_field(column);
@@ -143,7 +196,19 @@ fn parse_command(row: &Row, columns: [Column; 8], fleet: FleetSize) -> Result<Sc
     fleet.check_center(center)?;
     fleet.check_satellite(satellite)?;
     let kind = parse_kind(row.get_field(kind))?;
-    Ok(ScenarioCommand { submit_time, center, satellite, kind, execute_time, cancel_time, expiry_time, predecessor })
+    Ok(ScenarioCommand {
+        submit_time,
+        center,
+        satellite,
+        kind,
+        execute_time,
+        cancel_time,
+        expiry_time,
+        predecessor: parse_index(predecessor)?,
+        replaces: parse_index(replaces)?,
+        alternative_to: parse_index(alternative_to)?,
+        select_time: parse_later_time(select_s)?,
+    })
 }
 
 /// Formats commands as text that [`parse_commands`] reads back.
@@ -151,7 +216,9 @@ pub fn format_commands(commands: &[ScenarioCommand]) -> String {
     let format_optional_fields = |command: &ScenarioCommand| {
         let times = [command.execute_time, command.cancel_time, command.expiry_time];
         let mut fields = times.map(|time| time.map(|time| time.to_fractional_seconds().to_string())).to_vec();
-        fields.push(command.predecessor.map(|index| index.to_string()));
+        let indexes = [command.predecessor, command.replaces, command.alternative_to];
+        fields.extend(indexes.map(|index| index.map(|index| index.to_string())));
+        fields.push(command.select_time.map(|time| time.to_fractional_seconds().to_string()));
         fields
     };
     let used_indexes =
@@ -216,6 +283,17 @@ mod tests {
         assert_eq!(parse_commands(&format_commands(&commands), FLEET), Ok(commands));
         for row in ["1,1001,2,burn,,1", "1,1001,3,burn,,0"] {
             assert!(parse_commands(&format!("{header}{row}"), FLEET).unwrap_err().contains("not an earlier command"));
+        }
+    }
+
+    #[test]
+    fn parse_replacement_alternative_and_selection() {
+        let header = "submit_s,center,satellite,kind,replaces,alternative_to,select_s\n1,1001,2,burn,,,\n";
+        let commands = parse_commands(&format!("{header}2,1001,2,burn,0,,\n3,1001,2,burn,,1,4\n"), FLEET).unwrap();
+        assert_eq!((commands[1].replaces, commands[2].alternative_to), (Some(0), Some(1)));
+        assert_eq!(parse_commands(&format_commands(&commands), FLEET), Ok(commands));
+        for row in ["2,1001,3,burn,0,,", "2,1001,2,burn,0,0,", "2,1001,2,routine,0,,", "0,1001,2,burn,0,,"] {
+            assert!(parse_commands(&format!("{header}{row}"), FLEET).unwrap_err().contains("an earlier command"));
         }
     }
 

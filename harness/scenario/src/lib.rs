@@ -7,6 +7,7 @@ mod commands;
 mod conditions;
 mod fault;
 pub mod generator;
+mod groups;
 mod membership;
 mod observer;
 mod operators;

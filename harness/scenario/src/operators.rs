@@ -54,6 +54,13 @@ impl Operators {
         if let Some(predecessor) = scenario.commands[index].predecessor.and_then(|index| self.commands.get(&index)) {
             order.predecessor = Some(predecessor.id);
         }
+        let get_order = |other| match self.commands.get(&other) {
+            Some(issued) => issued.order.clone(),
+            None => scenario.create_order(other, incarnation).0,
+        };
+        if let Some(link) = scenario.create_group_link(index, get_order) {
+            order.set_group_link(link);
+        }
         self.record_order(index, order.clone());
         (order, image)
     }
@@ -107,8 +114,13 @@ impl Operators {
         &mut self,
         now: MissionTime,
         index: usize,
-        has_run: impl FnOnce(CommandId) -> bool,
+        has_run: impl Fn(CommandId) -> bool,
     ) -> Option<CommandOrder> {
+        // These operators log a confirmation even if their client refuses it, so they look for the members that the gate may have lost.
+        let held = self.commands.get(&index)?;
+        let group = held.order.get_group_id().unwrap_or(held.id);
+        let mut later_members = self.commands.range(index + 1..).map(|(_, other)| other);
+        let has_lost_rival = later_members.any(|other| other.order.get_group_id() == Some(group) && has_run(other.id));
         let command = self.commands.get_mut(&index).filter(|command| self.held_commands.contains(&command.id))?;
         let id = command.id;
         let links = self.chains.get(&command.order.satellite)?.values();
@@ -137,7 +149,7 @@ impl Operators {
             return None;
         }
         command.answer = Some((hold.boot, now));
-        command.is_withdrawn |= has_gap || has_branch || has_run(id);
+        command.is_withdrawn |= has_gap || has_branch || has_lost_rival || has_run(id);
         let nonce = u128::from(now.0).to_be_bytes();
         let mut order = match command.is_withdrawn {
             true => command.order.create_cancellation(nonce),

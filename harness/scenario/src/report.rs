@@ -68,6 +68,9 @@ pub struct CommandReport {
     /// When the target satellite accepted the command.
     pub accepted_s: Option<f64>,
     pub executed_s: Option<f64>,
+    /// When the target applied its selection.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub selected_s: Option<f64>,
     /// The target's terminal outcome in a root-final log.
     pub outcome: Option<OutcomeKind>,
     /// When a center first held a final head that covers `outcome`.

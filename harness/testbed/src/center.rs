@@ -71,12 +71,14 @@ impl CenterClient {
         };
         let cancel_command = async {
             let (Subject::Command(index), Some(order)) = (submission.subject, order) else { return };
-            let Some((cancel_time, cancellation)) = self.context.scenario.create_cancellation(index, &order) else {
-                return;
+            let scenario = &self.context.scenario;
+            let requests = [scenario.create_cancellation(index, &order), scenario.create_selection(index, &order)];
+            let submit_request = async |(time, request)| {
+                self.context.sleep_until(time).await;
+                let entry = self.sign_command(request, &OPERATORS);
+                self.follow_entry(self.submit_entry(Subject::Probe, entry).await).await;
             };
-            self.context.sleep_until(cancel_time).await;
-            let entry = self.sign_command(cancellation, &OPERATORS);
-            self.follow_entry(self.submit_entry(Subject::Probe, entry).await).await;
+            futures::future::join_all(requests.into_iter().flatten().map(submit_request)).await;
         };
         let follow_entry = async {
             let Subject::Command(index) = submission.subject else {

@@ -8,7 +8,7 @@ use crate::commands::progress::start_spinner;
 use anyhow::{Context, bail, ensure};
 use orbital_client::{ClientError, CommandRefusal};
 use orbital_orders::{Schedule, TimeArgument, parse_time};
-use orbital_protocol::{CommandAction, CommandId, Role, create_telecommand_packet};
+use orbital_protocol::{CommandAction, CommandId, GroupLink, Role, create_telecommand_packet};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -65,6 +65,15 @@ pub struct IssueArguments {
     /// Execute only after this command has been executed or forwarded.
     #[arg(long, value_name = "ID", value_parser = parse_hash)]
     after: Option<CommandId>,
+    /// Run instead of this command, if the new one is on board before that starts. At most one of them runs. It needs an approver.
+    #[arg(long, group = "role", value_name = "ID", value_parser = parse_hash)]
+    replaces: Option<CommandId>,
+    /// Run instead of this command and its other alternatives, but only after `command select`. It needs an approver.
+    #[arg(long, group = "role", value_name = "ID", value_parser = parse_hash)]
+    alternative_to: Option<CommandId>,
+    /// Run only after `command select`. It is the first of several alternatives of which none runs by default.
+    #[arg(long, group = "role")]
+    on_selection: bool,
     /// Wait for the satellite's signed outcome, and exit nonzero unless the command was executed or forwarded.
     #[arg(long)]
     wait: bool,
@@ -118,6 +127,14 @@ pub async fn issue_command(session: &ClientSession, arguments: IssueArguments) -
     let schedule = Schedule { not_before, valid_for, not_after, execute_at, tolerance };
     let mut order = session.create_draft_context()?.draft_order(satellite, action, schedule, arguments.reason)?;
     order.predecessor = arguments.after;
+    if let Some(id) = arguments.replaces.or(arguments.alternative_to) {
+        let is_alternative = arguments.alternative_to.is_some();
+        let link = session.client.draft_group_link(session.center, id, is_alternative, session.get_time()?).await;
+        let verb = if is_alternative { "add an alternative to" } else { "replace" };
+        order.set_group_link(link.with_context(|| format!("cannot {verb} command {id}"))?);
+    } else if arguments.on_selection {
+        order.set_group_link(GroupLink::for_first_alternative());
+    }
     if arguments.dry_run {
         let view = &CommandView::from_drafts(session, std::slice::from_ref(&order)).await?[0];
         return session.print_result(&view.to_json(), OrderFormat::new(session)?.format_view(view)?);

@@ -19,7 +19,7 @@ use super::client_session::ClientArguments;
 use super::input::parse_hash;
 use issue::{IssueArguments, approve_command, issue_command};
 use orbital_protocol::CommandId;
-use request::{cancel_command, confirm_command};
+use request::{cancel_command, confirm_command, select_command};
 use status::report_command;
 
 /// Issue, approve, cancel, confirm and track commands to satellites.
@@ -47,6 +47,16 @@ enum Action {
     ///
     /// A hazardous command needs two people who each run this.
     Confirm(TrackArguments),
+    /// Select which of a command's alternatives runs. Two people each run this; it needs only a receipt and one pass.
+    ///
+    /// It holds once the satellite has signed it. Until then the default runs at its time.
+    Select {
+        #[command(flatten)]
+        track: TrackArguments,
+        /// Run no command of the group of ID, not even its default.
+        #[arg(long)]
+        none: bool,
+    },
     /// Upload a software load's image, or the fleet's plan or dictionary, after the gateways have lost it.
     Upload {
         /// The file that was given to `issue --image` or `set-contact-plan`, or all files of `set-dictionary` at once.
@@ -87,6 +97,7 @@ pub fn run_command(Arguments { action, client }: Arguments) -> anyhow::Result<()
         }
         Action::Cancel(arguments) => cancel_command(session, arguments).await,
         Action::Confirm(arguments) => confirm_command(session, arguments).await,
+        Action::Select { track, none } => select_command(session, track, none).await,
         Action::Upload { files, name_options } => upload::upload_file(session, &files, &name_options).await,
         Action::Clocks => clocks::print_clock_offsets(session).await,
         Action::Dictionary { pattern } => dictionary::print_dictionary(session, &pattern.unwrap_or_default()).await,

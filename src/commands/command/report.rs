@@ -102,6 +102,7 @@ impl OrderFormat {
             let deadline = self.utc.format_time(order.get_start_deadline());
             fields.push(("execute at", format!("{}, at the latest {deadline}", self.format_time(time))));
         }
+        fields.extend(crate::commands::order_text::format_group_link(order).map(|link| ("condition", link)));
         if *needs_approver && view.class == CommandClass::Routine {
             fields.push(("needs", "an operator and a different approver".into()));
         }
@@ -135,6 +136,10 @@ impl OrderFormat {
             .filter(|report| report.is_authorized)
             .map_or(CommandStage::AwaitingApproval, |report| report.stage);
         text.extend(self.format_forecast(view.progress, view.class, stage).map(|forecast| format!("\n{forecast}")));
+        let is_decision = matches!(order.get_group_role(), GroupRole::Replacement | GroupRole::Selection);
+        if is_decision && view.progress.forecast.is_some_and(|forecast| forecast.warning.is_some()) {
+            text += "\nIt must also be on board before another command of its group starts; otherwise that one runs.";
+        }
         if let Some((report, explanation)) = view.report.zip(view.explanation.as_ref()) {
             if explanation.forecast_state == ForecastState::Unknown {
                 text += "\n  forecast   unknown";
@@ -162,6 +167,14 @@ impl OrderFormat {
                 let issued_at = self.format_time(*issued_at);
                 write!(text, "\n  {label:<9}  requested by {signers} at {issued_at}{authority}: {stage} ({id})")?;
             }
+        }
+        for other in report.group.iter().flat_map(|group| &group.orders).filter(|other| other.get_id() != report.id) {
+            let role = match (other.role, other.choice) {
+                (GroupRole::Selection, Some(choice)) => format!("selection of {choice:.12}"),
+                (GroupRole::Selection, None) => "selection of none".into(),
+                (role, _) => format_variant(role),
+            };
+            write!(text, "\n  group      {role}: {} ({})", other.request.stage, other.get_id())?;
         }
         for delivery in &report.deliveries {
             write!(
@@ -206,6 +219,9 @@ fn write_instructions(text: &mut String, report: &CommandReport, awaited: Option
             text,
             "\nIf telemetry shows that it did not run, and nobody has cancelled it at any center, run: orbital command confirm {id}"
         )?,
+        Some(AwaitedEvent::Selection) => {
+            write!(text, "\nTo let it run, two people must run: orbital command select {id}")?
+        }
         Some(AwaitedEvent::ImageUpload) => write!(text, "\nTo resume the load, run: orbital command upload FILE")?,
         _ => {}
     }

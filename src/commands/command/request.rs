@@ -1,4 +1,4 @@
-//! `orbital command cancel` and `confirm`: requests about an earlier command.
+//! `orbital command cancel`, `confirm` and `select`: requests about an earlier command.
 
 use super::status::{report_command, wait_for_outcome};
 use super::{CommandView, TrackArguments};
@@ -86,6 +86,34 @@ pub async fn confirm_command(
     };
     let text = format!("{result}: {explanation}\n  command       {id}\n  confirmation  {confirmation}");
     session.print_result(&serde_json::json!({"id": id, "result": result, "confirmation": confirmation}), text)
+}
+
+pub async fn select_command(
+    session: &ClientSession,
+    TrackArguments { id, wait }: TrackArguments,
+    ends_all: bool,
+) -> anyhow::Result<()> {
+    require_signer_role(session)?;
+    let submitter = session.client.open_submitter(session.center);
+    let (selection, _) =
+        session.await_receipt(&submitter, submitter.select_command(id, ends_all, session.get_time()?)).await?;
+    let option = if ends_all { " --none" } else { "" };
+    let instruction = format!("a second person must also run `orbital command select {id}{option}`");
+    let describe_failure = || describe_unread_status("selection", selection);
+    let stage = follow_request(session, selection, wait, &instruction).await.with_context(describe_failure)?;
+    let (result, explanation) = match stage {
+        CommandStage::AwaitingApproval => ("awaiting-approval", instruction),
+        CommandStage::Reported(OutcomeKind::Executed) => ("selected", "the satellite has applied the selection".into()),
+        _ if !wait => ("requested", "until the satellite has signed the selection, the default may still run".into()),
+        CommandStage::Reported(OutcomeKind::Preempted) => {
+            ("too-late", "a command of the group had started, or may have".into())
+        }
+        stage => ("not-selected", format!("the selection ended as {stage}")),
+    };
+    let text = format!("{result}: {explanation}\n  command    {id}\n  selection  {selection}");
+    session.print_result(&serde_json::json!({"id": id, "result": result, "selection": selection}), text)?;
+    ensure!(!matches!(result, "too-late" | "not-selected"), "selection {selection} has had no effect");
+    Ok(())
 }
 
 /// The second signer of a request needs only the approver role.

@@ -86,12 +86,23 @@ pub(crate) struct ForecastSubject {
     evidence: StatusEvidence,
     /// `None` for a draft or a cancellation.
     status: Option<CommandStatus>,
+    /// See [`orbital_history::CommandGroup::find_decision_deadline`].
+    decision_deadline: Option<MissionTime>,
 }
 
 impl ForecastSubject {
     fn new(order: &CommandOrder, stage: CommandStage, location: EntryLocation, logged_at: MissionTime) -> Self {
         let id = order.compute_id();
-        Self { id, order: order.clone(), stage, location, logged_at, evidence: StatusEvidence::default(), status: None }
+        Self {
+            id,
+            order: order.clone(),
+            stage,
+            location,
+            logged_at,
+            evidence: StatusEvidence::default(),
+            status: None,
+            decision_deadline: None,
+        }
     }
 
     /// The approved copy does not exist yet, so no block covers its index.
@@ -101,10 +112,13 @@ impl ForecastSubject {
 
     fn from_report(report: &CommandReport, now: MissionTime) -> Self {
         let CommandReport { stage, location, logged_at, ref command, .. } = *report;
-        match stage {
+        let subject = match stage {
             CommandStage::AwaitingApproval => Self::from_unapproved_order(&command.order, location.log, now),
             _ => Self::new(&command.order, stage, location, logged_at),
-        }
+        };
+        // The target ends the other members when it accepts a replacement that is ready.
+        let group = report.group.as_ref().filter(|_| report.outcomes.is_empty() || command.order.predecessor.is_some());
+        Self { decision_deadline: group.and_then(|group| group.find_decision_deadline(&command.order)), ..subject }
     }
 
     fn from_request(request: &CommandRequest) -> Self {
@@ -115,7 +129,7 @@ impl ForecastSubject {
     fn is_simulated(&self) -> bool {
         let permits_start = |obstacle: &Obstacle| match obstacle {
             Obstacle::Stalled(cause) => cause.is_capacity_limit(),
-            _ => *obstacle == Obstacle::CancellationPending,
+            _ => *obstacle == Obstacle::CancellationPending || obstacle.is_undecided(),
         };
         self.stage.is_under_way() && self.status.iter().flat_map(|status| &status.obstacles).all(permits_start)
     }
@@ -208,7 +222,14 @@ impl Client {
         now: MissionTime,
     ) -> Result<Vec<CommandProgress>, ClientError> {
         let log = self.get_session().get_current_log(center)?;
-        let subjects = orders.iter().map(|order| ForecastSubject::from_unapproved_order(order, log, now)).collect();
+        let mut subjects = Vec::new();
+        for order in orders {
+            let mut subject = ForecastSubject::from_unapproved_order(order, log, now);
+            if let Some(id) = order.get_group_id() {
+                subject.decision_deadline = self.get_command_report(center, id).await?.find_draft_deadline(order);
+            }
+            subjects.push(subject);
+        }
         let results = self.forecast_subjects(&[], subjects, plan, now).await;
         Ok(orders.iter().map(|order| results[&order.compute_id()]).collect())
     }
@@ -279,6 +300,7 @@ impl Client {
                 predecessor: order.predecessor.and_then(|id| indexes.get(&id).copied()),
                 is_blocked: order.predecessor.is_some_and(|id| !runnable_ids.contains(&id)),
                 is_accepted: stage == CommandStage::Reported(OutcomeKind::Accepted),
+                ready_deadline: subject.decision_deadline,
                 ..Prerequisites::from_order(order, &gateways.link_reports)
             };
             inputs.push((input, prerequisites));

@@ -25,7 +25,7 @@ pub use authorization::CommandSigner;
 pub use campaigns::{CampaignRefusals, CampaignSummary, StageCounts};
 pub use catalog::{CatalogCheckpoint, CommandArchive, CommandCatalog, Evictions};
 pub use proof::*;
-pub use report::{CommandReport, CommandRequest, may_have_lost_tail};
+pub use report::{CommandGroup, CommandReport, CommandRequest, GroupOrder, may_have_lost_tail};
 pub use rules::{CommandRefusal, Permission, SignatureEffect, SignerContext};
 pub use stage::CommandStage;
 pub use statement::{hash_statement, is_execution};

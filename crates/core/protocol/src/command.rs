@@ -85,6 +85,10 @@ pub enum CommandError {
     InvalidCancellationSize { target_count: usize, byte_count: usize },
     #[error("cancellation has an execute_at or a predecessor, or a not_after before that of a target")]
     InvalidCancellationWindow,
+    #[error("the group link is invalid: {0}")]
+    InvalidGroupLink(&'static str),
+    #[error("the group has {0} other open commands; the limit is {MAX_GROUP_RIVAL_COUNT}")]
+    TooManyRivals(usize),
     #[error("{field} has {size} bytes; the limit is {max_size}")]
     TextTooLong { field: &'static str, size: usize, max_size: usize },
     #[error("signature_count {0} is above {MAX_COMMAND_SIGNATURE_COUNT}")]
@@ -238,6 +242,7 @@ impl SignedCommand {
             return Err(CommandError::ToleranceWithoutTime(tolerance_ms));
         }
         self.order.check_cancellation_limits()?;
+        self.order.check_group_limits(registry)?;
         if let CommandAction::Packet { bytes } = action
             && !(1..=MAX_COMMAND_PACKET_BYTES).contains(&bytes.len())
         {
@@ -408,6 +413,12 @@ pub enum OutcomeKind {
     WrongBoot,
     /// The command was passed to a command handler that acknowledges nothing. It is not repeated.
     Forwarded,
+    /// A replacement or a selection has chosen another member of its group, or none. For a selection: a later one has.
+    Replaced,
+    /// No selection has named the alternative in time.
+    NotSelected,
+    /// Another member of its group has started, or may have.
+    Preempted,
 }
 
 impl OutcomeKind {
@@ -432,6 +443,11 @@ impl OutcomeKind {
             _ if self.is_effect_unknown() => self,
             _ => Self::Executed,
         }
+    }
+
+    /// Returns whether the flight software was given the command.
+    pub fn is_start(self) -> bool {
+        self.is_success() || self == Self::Failed
     }
 
     /// Returns whether the flight software took the command and reported no error.

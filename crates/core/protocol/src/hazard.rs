@@ -51,9 +51,10 @@ impl RoutineRule {
 impl HazardTable {
     pub fn classify_action(&self, action: &CommandAction) -> CommandClass {
         match action {
-            CommandAction::Cancel { .. } | CommandAction::CancelCommands { .. } | CommandAction::Confirm { .. } => {
-                CommandClass::Routine
-            }
+            CommandAction::Cancel { .. }
+            | CommandAction::CancelCommands { .. }
+            | CommandAction::Confirm { .. }
+            | CommandAction::Select { .. } => CommandClass::Routine,
             CommandAction::Packet { bytes } if matches_any_rule(&self.routine, bytes) => CommandClass::Routine,
             CommandAction::Packet { .. } | CommandAction::SoftwareLoad { .. } => CommandClass::Hazardous,
         }
@@ -66,6 +67,7 @@ impl Registry {
     pub fn is_recovery_order(&self, order: &CommandOrder) -> bool {
         let CommandAction::Packet { bytes } = &order.action else { return false };
         order.execute_at.is_none()
+            && order.extensions.group.is_none()
             && matches_any_rule(&self.extensions.recovery_rules, bytes)
             && matches_any_rule(&self.hazard_table.routine, bytes)
     }

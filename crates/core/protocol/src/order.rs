@@ -74,12 +74,16 @@ pub enum CommandAction {
     CancelCommands {
         targets: Vec<CancellationTarget>,
     },
+    /// Made by [`CommandOrder::create_selection`]. It needs format 4.
+    Select {
+        choice: Option<CommandId>,
+    },
 }
 
 impl CommandAction {
     /// Returns whether the gate applies the action itself, instead of passing it to the flight software.
     pub fn is_control(&self) -> bool {
-        self.is_cancellation() || matches!(self, Self::Confirm { .. })
+        self.is_cancellation() || matches!(self, Self::Confirm { .. } | Self::Select { .. })
     }
 
     pub fn is_cancellation(&self) -> bool {
@@ -140,6 +144,8 @@ pub struct OrderExtensions {
     /// Needs format 4. Read it through [`CommandOrder::is_routine_only`].
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_routine_only: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub group: Option<Box<GroupLink>>,
 }
 
 /// The position of an order in a campaign. Each order names the one before it, so the last one commits to all.
@@ -162,6 +168,7 @@ const REASON_TAG: u8 = 132;
 const DICTIONARY_TAG: u8 = 133;
 const CAMPAIGN_TAG: u8 = 134;
 const ROUTINE_ONLY_TAG: u8 = 135;
+const GROUP_TAG: u8 = 136;
 
 impl BorshSerialize for CommandOrder {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
@@ -176,6 +183,7 @@ impl BorshSerialize for CommandOrder {
             dictionary,
             campaign,
             is_routine_only,
+            group,
         } = extensions;
         borsh::to_writer(
             &mut *writer,
@@ -189,6 +197,7 @@ impl BorshSerialize for CommandOrder {
         write_extension(writer, DICTIONARY_TAG, dictionary)?;
         write_extension(writer, CAMPAIGN_TAG, campaign)?;
         write_extension(writer, ROUTINE_ONLY_TAG, &is_routine_only.then_some(()))?;
+        write_extension(writer, GROUP_TAG, group)?;
         borsh::to_writer(writer, action)
     }
 }
@@ -207,6 +216,7 @@ impl BorshDeserialize for CommandOrder {
             dictionary: read_extension(reader, &mut tag, DICTIONARY_TAG)?,
             campaign: read_extension(reader, &mut tag, CAMPAIGN_TAG)?,
             is_routine_only: read_extension::<()>(reader, &mut tag, ROUTINE_ONLY_TAG)?.is_some(),
+            group: read_extension(reader, &mut tag, GROUP_TAG)?,
         };
         // An unknown, repeated or misordered extension fails here, as an unknown action.
         let action = borsh::de::EnumExt::deserialize_variant(reader, tag)?;

@@ -15,6 +15,8 @@ use std::io;
 /// Of the entries that one owner has about one command in one [`SlotKind`], an answer holds this many of the oldest,
 /// and as many of the newest.
 const MAX_EDGE_COUNT: usize = 4;
+/// The same for the orders of a group.
+const MAX_GROUP_EDGE_COUNT: usize = MAX_GROUP_RIVAL_COUNT + 1;
 /// Above this size each share shrinks, to at least 1 entry per edge, because a validator truncates a response at 1,024.
 const TARGET_ANSWER_SIZE: usize = 512;
 
@@ -23,7 +25,7 @@ const TARGET_ANSWER_SIZE: usize = 512;
 pub struct CommandHistory {
     /// The first holds the order; later ones add signatures.
     pub command_indexes: Vec<u64>,
-    /// The orders that cancel or confirm it.
+    /// The orders that cancel or confirm it, and the later orders of its group.
     pub request_indexes: Vec<u64>,
     pub delivery_indexes: Vec<u64>,
     pub outcome_indexes: Vec<u64>,
@@ -61,6 +63,16 @@ enum SlotKind {
     Expiry,
     /// The number is a [`KeyStatus`], or `None` if the signature did not verify.
     Outcome(OutcomeKind, Option<u8>),
+    /// The order names the command as the first of its group.
+    GroupOrder {
+        is_authorized: bool,
+    },
+}
+
+impl SlotKind {
+    fn get_max_edge_count(self) -> usize {
+        if matches!(self, Self::GroupOrder { .. }) { MAX_GROUP_EDGE_COUNT } else { MAX_EDGE_COUNT }
+    }
 }
 
 pub struct CommandIndex {
@@ -121,16 +133,17 @@ impl CommandIndex {
             let (slot, index) = item?;
             let indexes = groups.entry((slot.kind, slot.owner)).or_default();
             indexes.insert(indexes.partition_point(|other| *other < index), index);
-            if indexes.len() > 2 * MAX_EDGE_COUNT {
-                indexes.remove(MAX_EDGE_COUNT);
+            if indexes.len() > 2 * slot.kind.get_max_edge_count() {
+                indexes.remove(slot.kind.get_max_edge_count());
             }
         }
         if groups.is_empty() {
             return Ok(None);
         }
-        let edge_count = (TARGET_ANSWER_SIZE / (2 * groups.len())).clamp(1, MAX_EDGE_COUNT);
+        let fair_count = TARGET_ANSWER_SIZE / (2 * groups.len());
         let mut selected = BTreeSet::new();
         for ((kind, _), indexes) in groups {
+            let edge_count = fair_count.clamp(1, kind.get_max_edge_count());
             let edges = indexes.iter().take(edge_count).chain(indexes.iter().rev().take(edge_count));
             selected.extend(edges.map(|index| (*index, kind)));
         }
@@ -138,7 +151,9 @@ impl CommandIndex {
         for (index, kind) in selected {
             match kind {
                 SlotKind::Order | SlotKind::AuthorizedOrder => history.command_indexes.push(index),
-                SlotKind::Request | SlotKind::AuthorizedRequest => history.request_indexes.push(index),
+                SlotKind::Request | SlotKind::AuthorizedRequest | SlotKind::GroupOrder { .. } => {
+                    history.request_indexes.push(index)
+                }
                 SlotKind::Uplink | SlotKind::Expiry => history.delivery_indexes.push(index),
                 SlotKind::Outcome(..) => history.outcome_indexes.push(index),
             }
@@ -229,6 +244,11 @@ impl CommandIndex {
             slot.kind = SlotKind::AuthorizedOrder;
         }
         self.fill_slot(slot, index);
+        if let Some(group) = order.get_group_id() {
+            let kind = SlotKind::GroupOrder { is_authorized: is_authorized() };
+            let variant = compute_variant(&id);
+            self.fill_slot(Slot { command: compute_fingerprint(&group), kind, owner: author.0, variant }, index);
+        }
         for target in order.list_target_ids() {
             let kind = if is_authorized() { SlotKind::AuthorizedRequest } else { SlotKind::Request };
             let variant = compute_variant(&(id, slot.variant));

@@ -23,6 +23,8 @@ pub struct Prerequisites {
     pub is_blocked: bool,
     /// Whether its center cannot anchor its entry.
     pub awaits_center: bool,
+    /// It runs only if it needs nothing but its time by then, because another command of its group would start.
+    pub ready_deadline: Option<MissionTime>,
 }
 
 impl Prerequisites {
@@ -142,8 +144,11 @@ impl Run {
         } else {
             conditions.into_iter().try_fold(prerequisites.earliest_time, |latest, time| Some(latest.max(time?)))
         };
-        let is_too_late =
-            executed.is_none_or(|time| time > input.not_after) || predecessor.is_some_and(|times| times.is_too_late);
+        let is_preempted =
+            prerequisites.ready_deadline.is_some_and(|deadline| conditions.iter().any(|time| *time > Some(deadline)));
+        let is_too_late = is_preempted
+            || executed.is_none_or(|time| time > input.not_after)
+            || predecessor.is_some_and(|times| times.is_too_late);
         self.times.push(Times { root_final: trial.root_final, uplinked, executed, is_too_late });
     }
 

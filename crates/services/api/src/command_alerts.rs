@@ -6,7 +6,7 @@ use crate::{
 };
 use orbital_client::{CommandProgress, CommandReport, CommandStage, CommandStatus, Obstacle, UnreadLog};
 use orbital_history::Evictions;
-use orbital_protocol::{CommandClass, CommandId, Hash, MissionTime, NodeId, OutcomeKind};
+use orbital_protocol::{CommandClass, CommandId, GroupRole, Hash, MissionTime, NodeId, OutcomeKind};
 use serde::Serialize;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -168,16 +168,20 @@ pub(crate) fn is_watched(report: &CommandReport, now: MissionTime) -> bool {
     let needs_operator = report.stage == CommandStage::Reported(OutcomeKind::Held) || is_refused(report.stage);
     let is_on_forked_log = matches!(report.stage, CommandStage::Contested | CommandStage::Orphaned);
     let has_expired_unanswered = report.stage == CommandStage::WindowEnded && report.is_authorized;
-    report.get_class_at(now) == CommandClass::Hazardous
+    let is_selection = order.get_group_role() == GroupRole::Selection;
+    (report.get_class_at(now) == CommandClass::Hazardous || is_selection)
         && (needs_operator || has_expired_unanswered || is_on_forked_log || report.stage.is_under_way())
         && now.get_ms_since(last_time) < REPORTED_PERIOD_MS
-        && !order.action.is_control()
+        && (is_selection || !order.action.is_control())
 }
 
 /// Returns whether the target has refused the command for another reason than its cancellation.
 fn is_refused(stage: CommandStage) -> bool {
     use OutcomeKind::*;
-    matches!(stage, CommandStage::Reported(Missed | Expired | Unauthorized | WrongIncarnation | PredecessorFailed))
+    matches!(
+        stage,
+        CommandStage::Reported(Missed | Expired | Unauthorized | WrongIncarnation | PredecessorFailed | Preempted)
+    )
 }
 
 /// `is_unlikely` is the result of [`update_risk`].
@@ -208,8 +212,15 @@ fn classify_command(
         let is_open = report.is_authorized && !report.is_terminal && now <= deadline;
         return is_open.then_some(AlertKind::CancellationAtRisk);
     }
+    // The replacement or selection has its own alert, and an unselected alternative is not meant to run.
+    let is_excluded = status.obstacles.iter().any(|obstacle| matches!(obstacle, Obstacle::DecisionPending(_)));
+    let is_unselected = status.obstacles.contains(&Obstacle::Unselected { is_selection_sent: false });
+    let is_held = report.stage == CommandStage::Reported(OutcomeKind::Held);
+    if !is_held && (is_excluded || (is_unselected && deadline < now)) {
+        return None;
+    }
     let is_blocking = |obstacle: &Obstacle| match obstacle {
-        Obstacle::DeadlinePassed => false,
+        Obstacle::DeadlinePassed | Obstacle::Unselected { .. } => false,
         Obstacle::ImageMissing => is_near,
         Obstacle::Stalled(cause) if cause.is_capacity_limit() => is_near,
         _ => true,

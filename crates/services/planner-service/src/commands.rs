@@ -1,11 +1,11 @@
-//! The hazardous commands and cancellations that still need passes.
+//! The hazardous commands, cancellations and selections that still need passes.
 
 use futures::StreamExt;
 use orbital_client::{
     Client, CommandFollower, CommandReport, CommandStage, EntryLocation, LinkReports, LoggedPlanChanges,
 };
 use orbital_planner::{OpenCommand, count_phases};
-use orbital_protocol::{CommandClass, LogId, MissionTime, NodeId, VoteProgress};
+use orbital_protocol::{CommandClass, GroupRole, LogId, MissionTime, NodeId, VoteProgress};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -88,13 +88,17 @@ impl CommandWatcher {
 /// Returns the order that must reach the target: the command's cancellation if it has one, and otherwise the command.
 fn find_open_order(report: &CommandReport, now: MissionTime) -> Option<(EntryLocation, OpenCommand)> {
     let order = &report.command.order;
-    let deadline = order.execute_at.unwrap_or(order.not_after);
+    // A replacement or selection must also precede the command that would otherwise start, unless that is due already.
+    let decision_deadline = report.group.as_ref().and_then(|group| group.find_decision_deadline(order));
+    let own_deadline = order.execute_at.unwrap_or(order.not_after);
+    let deadline = decision_deadline.filter(|time| *time > now).map_or(own_deadline, |time| time.min(own_deadline));
     let (stage, location, logged_at) = match report.find_open_cancellation() {
         Some(request) if request.is_authorized => (request.stage, request.location, request.issued_at),
         _ => (report.stage, report.location, report.logged_at),
     };
     let is_open = report.is_authorized && stage.awaits_delivery() && now < deadline;
-    if report.class != CommandClass::Hazardous || !is_open {
+    let is_urgent = report.class == CommandClass::Hazardous || order.get_group_role() == GroupRole::Selection;
+    if !is_urgent || !is_open {
         return None;
     }
     let progress = VoteProgress { is_final: stage != CommandStage::AwaitingRoot, ..VoteProgress::default() };
@@ -102,4 +106,32 @@ fn find_open_order(report: &CommandReport, now: MissionTime) -> Option<(EntryLoc
         location,
         OpenCommand { center: location.log.center, target: order.satellite, logged_at, deadline, progress },
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use orbital_fixtures::TestFleet;
+    use orbital_history::{CommandCatalog, FleetKeys, LoggedEntry};
+    use orbital_protocol::*;
+
+    #[test]
+    fn deliver_selection_before_default_starts() {
+        let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 1));
+        let start_time = MissionTime(5000);
+        let default = CommandOrder { execute_at: Some(start_time), ..TestFleet::create_order(NodeId(1), BURN_APID, 0) };
+        let selection = default.create_selection([0; 16], GroupMember::from_order(&default), 1, None);
+        let mut catalog = CommandCatalog::default();
+        for (order, index) in [default, selection.clone()].into_iter().zip(0..) {
+            let command = fleet.sign_command(order, &[FleetSpec::FIRST_OPERATOR, FleetSpec::SECOND_OPERATOR]);
+            let leaf = TestFleet::create_leaf(MissionTime::ZERO, Entry::Command(Box::new(command)));
+            let location = EntryLocation { log: TestFleet::LOG, index };
+            catalog.add_entry(LoggedEntry { location, status: EntryStatus::GroundFinal, leaf });
+        }
+        let registries = RegistryHistory::reconstruct(&fleet.context, &fleet.genesis, &fleet.genesis.registry, []);
+        let keys = FleetKeys { verifier: &fleet.create_verifier(), registries: &registries };
+        let report = catalog.create_report(keys, selection.compute_id()).unwrap();
+        let (_, command) = find_open_order(&report, MissionTime::ZERO).unwrap();
+        assert_eq!((command.deadline, command.progress.is_final), (start_time, true));
+    }
 }

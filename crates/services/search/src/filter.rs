@@ -120,7 +120,10 @@ pub fn compute_packet_digest(entry: &Entry) -> Option<Hash> {
         Entry::Command(command) => match &command.order.action {
             CommandAction::Packet { bytes } => Some(Hash::compute(bytes)),
             CommandAction::SoftwareLoad { image } => Some(image.digest),
-            CommandAction::Cancel { .. } | CommandAction::CancelCommands { .. } | CommandAction::Confirm { .. } => None,
+            CommandAction::Cancel { .. }
+            | CommandAction::CancelCommands { .. }
+            | CommandAction::Confirm { .. }
+            | CommandAction::Select { .. } => None,
         },
         _ => None,
     }

@@ -228,9 +228,10 @@ impl Checker<'_> {
 
     fn is_hazardous(&self, order: &CommandOrder) -> bool {
         match &order.action {
-            CommandAction::Cancel { .. } | CommandAction::CancelCommands { .. } | CommandAction::Confirm { .. } => {
-                false
-            }
+            CommandAction::Cancel { .. }
+            | CommandAction::CancelCommands { .. }
+            | CommandAction::Confirm { .. }
+            | CommandAction::Select { .. } => false,
             CommandAction::SoftwareLoad { .. } => true,
             CommandAction::Packet { bytes } => {
                 let apid = bytes.first_chunk().map(|word| u16::from_be_bytes(*word) & 0x7ff);
@@ -246,7 +247,10 @@ impl Checker<'_> {
         let expected_digest: Option<Hash> = match &order.action {
             CommandAction::Packet { bytes } => Some(hash_parts([bytes])),
             CommandAction::SoftwareLoad { image } => Some(image.digest),
-            CommandAction::Cancel { .. } | CommandAction::CancelCommands { .. } | CommandAction::Confirm { .. } => None,
+            CommandAction::Cancel { .. }
+            | CommandAction::CancelCommands { .. }
+            | CommandAction::Confirm { .. }
+            | CommandAction::Select { .. } => None,
         };
         let mut earlier =
             self.run.nodes[&node].executions.iter().take_while(|other| other.command != execution.command);

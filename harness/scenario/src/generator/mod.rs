@@ -170,6 +170,9 @@ fn generate_command(options: &GeneratorOptions, random: &mut ChaCha8Rng) -> Scen
         cancel_time: None,
         expiry_time: None,
         predecessor: None,
+        replaces: None,
+        alternative_to: None,
+        select_time: None,
     }
 }
 

@@ -64,7 +64,9 @@ impl Observer {
         let is_control = order.is_some_and(|order| order.action.is_control());
         match kind {
             Executed if !is_control && !self.was_executed(command) => Err("it never ran"),
-            Expired | Missed | Cancelled | Unauthorized | PredecessorFailed if self.was_executed(command) => {
+            Expired | Missed | Cancelled | Unauthorized | PredecessorFailed | Replaced | NotSelected | Preempted
+                if self.was_executed(command) =>
+            {
                 Err("it ran")
             }
             _ => Ok(()),

@@ -43,6 +43,7 @@ pub(super) struct OrderRecord {
     pub decisions: Vec<(MissionTime, OutcomeKind)>,
     pub cancellations: BTreeSet<CommandId>,
     pub confirmations: BTreeSet<CommandId>,
+    pub selections: BTreeSet<CommandId>,
     /// The first acceptance by each satellite.
     acceptances: BTreeMap<NodeId, MissionTime>,
     pub executions: Vec<Execution>,
@@ -92,6 +93,9 @@ impl Observer {
         if let Some(target) = command.order.compute_confirmed_id() {
             self.orders.entry(target).or_default().confirmations.insert(id);
         }
+        if let orbital_protocol::CommandAction::Select { choice: Some(target) } = command.order.action {
+            self.orders.entry(target).or_default().selections.insert(id);
+        }
         let record = self.orders.entry(id).or_default();
         if record.command.as_ref().is_none_or(|known| known.signatures.len() < command.signatures.len()) {
             record.command = Some(command.clone());
@@ -130,6 +134,7 @@ impl Observer {
         violations.sort();
         violations.into_iter().for_each(|(time, text)| self.record_violation(time, Promise::Command, text));
         self.check_acceptances();
+        self.check_groups();
     }
 
     fn list_order_violations(&self, record: &OrderRecord) -> Vec<(MissionTime, String)> {
@@ -139,8 +144,12 @@ impl Observer {
                 violations.push((time, format!("was accepted by satellite {satellite}, but is for another satellite")));
             }
             for &(time, kind) in &record.decisions {
-                // A confirmation also expires once its command no longer waits.
-                let confirmed = order.compute_confirmed_id().and_then(|id| self.orders.get(&id));
+                // A confirmation or selection also expires once its command no longer waits.
+                let named = match order.action {
+                    orbital_protocol::CommandAction::Select { choice } => choice,
+                    _ => order.compute_confirmed_id(),
+                };
+                let confirmed = named.and_then(|id| self.orders.get(&id));
                 let is_obsolete = kind == OutcomeKind::Expired
                     && confirmed.is_some_and(|confirmed| {
                         confirmed.decisions.iter().any(|(end, kind)| *end <= time && kind.is_terminal())
@@ -286,6 +295,7 @@ impl Observer {
             root_final_s: self.find_root_final_time(index).map(MissionTime::to_fractional_seconds),
             accepted_s: accepted_time.map(MissionTime::to_fractional_seconds),
             executed_s: executed_time.map(MissionTime::to_fractional_seconds),
+            selected_s: self.find_selection_time(index).map(MissionTime::to_fractional_seconds),
             outcome: outcome.map(|(kind, _)| kind),
             outcome_logged_s: outcome.map(|(_, time)| time.to_fractional_seconds()),
         }

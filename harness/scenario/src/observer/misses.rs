@@ -54,10 +54,14 @@ impl Observer {
 
     /// Tests whether the target has started from an old disk by `time`, and cannot tell that the command with `index` is newer.
     fn may_lack_record(&self, index: usize, record: &OrderRecord, time: MissionTime) -> bool {
-        let satellite = self.scenario.commands[index].satellite;
+        self.may_lack_records_at(self.scenario.commands[index].satellite, self.find_creation_time(index, record), time)
+    }
+
+    /// Tests whether `satellite` has started from an old disk by `time`, and cannot tell that `event_time` is later.
+    pub(super) fn may_lack_records_at(&self, satellite: NodeId, event_time: MissionTime, time: MissionTime) -> bool {
         let Some(first_start) = self.find_old_disk_start(satellite, time) else { return false };
         let last_start = self.find_last_unconfirmed_start(satellite, first_start, time);
-        self.find_creation_time(index, record) <= last_start.add_ms(self.get_transit_ms())
+        event_time <= last_start.add_ms(self.get_transit_ms())
             || self.list_conditions(first_start, time).iter().any(|state| state.get_clock_offset_ms(satellite) > 0)
             || self
                 .list_contacts(satellite, first_start, time)
@@ -65,7 +69,7 @@ impl Observer {
     }
 
     /// Only a pass tells the gate when it started, so a disk that is old at `first_start` stays old at each start before that.
-    fn find_last_unconfirmed_start(
+    pub(super) fn find_last_unconfirmed_start(
         &self,
         satellite: NodeId,
         first_start: MissionTime,
@@ -92,6 +96,9 @@ impl Observer {
         let command = &self.scenario.commands[index];
         let window = compute_start_window(&record.command.as_ref()?.order);
         let mut first_time = self.find_delivery_time(index, record)?.max(*window.start());
+        if self.scenario.commands.iter().any(|other| other.get_rival().is_some()) {
+            first_time = first_time.max(self.find_group_release(index, end)?);
+        }
         if let Some(predecessor) = command.predecessor {
             let run_time = self.get_order_record(predecessor)?.executions.first()?.time;
             first_time = first_time.max(run_time);
@@ -209,7 +216,7 @@ impl Observer {
     }
 
     /// Tests whether the target has accepted the command with `index` by `time`, and has not ended it.
-    fn is_on_board(&self, index: usize, time: MissionTime) -> bool {
+    pub(super) fn is_on_board(&self, index: usize, time: MissionTime) -> bool {
         let decision = self.list_decisions(index).iter().rfind(|(decision_time, _)| *decision_time <= time);
         decision.is_some_and(|(_, kind)| *kind == OutcomeKind::Accepted)
     }
@@ -246,7 +253,7 @@ impl Observer {
     }
 
     /// Returns the last start of `satellite` up to `time` at which no counter proved its disk current.
-    fn find_old_disk_start(&self, satellite: NodeId, time: MissionTime) -> Option<MissionTime> {
+    pub(super) fn find_old_disk_start(&self, satellite: NodeId, time: MissionTime) -> Option<MissionTime> {
         if !self.has_monotonic_counters {
             return Some(self.find_boot_time(satellite, time));
         }

@@ -9,6 +9,7 @@ mod compromises;
 mod entries;
 mod executions;
 mod final_logs;
+mod groups;
 mod heads;
 mod membership;
 mod misses;

@@ -143,6 +143,13 @@ impl Observer {
             self.scenario.plan.get_contacts().iter().filter(|contact| contact.end > start && contact.start < end);
         end <= self.statuses.last_time
             && chain.all(|id| self.orders.get(&id).is_some_and(|record| record.cancellations.is_empty()))
+            && self.commands.iter().position(|record| record.id == Some(command)).is_none_or(|index| {
+                // Only the newest member has no later decision.
+                self.scenario
+                    .list_other_members(index)
+                    .iter()
+                    .all(|other| *other < index && self.scenario.commands[*other].select_time.is_none())
+            })
             && !self
                 .scenario
                 .faults

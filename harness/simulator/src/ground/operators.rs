@@ -13,6 +13,12 @@ const REVIEW_INTERVAL_MS: u64 = 300_000;
 const LAUNCH_POLL_INTERVAL_MS: u64 = 60_000;
 
 fn create_control_item(context: &Context, order: CommandOrder) -> Item {
+    if matches!(order.action, CommandAction::Select { .. }) {
+        return Item::new(
+            Entry::Command(Box::new(context.keys.sign_command(order, &OPERATORS))),
+            Origin::Harness(Subject::Probe),
+        );
+    }
     let call = OperatorCall::Request { signer: FleetSpec::FIRST_OPERATOR };
     Item::from_call(context.keys.sign_command(order, &OPERATORS), Origin::Harness(Subject::Probe), call)
 }
@@ -46,9 +52,10 @@ impl Ground {
             let order;
             (order, image) = self.operators.issue_order(&context.scenario, index, incarnation);
             tracing::debug!(now = %context.now, index, command = ?order.compute_id(), "operators issue a command");
-            if let Some((cancel_time, cancellation)) = context.scenario.create_cancellation(index, &order) {
-                let item = Box::new(create_control_item(context, cancellation));
-                context.schedule_at(cancel_time, GroundEvent::LogRequest { center, item });
+            let cancellation = context.scenario.create_cancellation(index, &order);
+            for (time, request) in cancellation.into_iter().chain(context.scenario.create_selection(index, &order)) {
+                let item = Box::new(create_control_item(context, request));
+                context.schedule_at(time, GroundEvent::LogRequest { center, item });
             }
             orders.push(order);
         }

@@ -115,7 +115,7 @@ impl RandomRun {
         let has_lost_disk = observer.has_lost_disk(command.satellite, MissionTime::ZERO..=time);
         match kind {
             // The observer judges all but the first of these.
-            Accepted | Executed | Held | Expired | Missed | EffectUnknown => true,
+            Accepted | Executed | Held | Expired | Missed | EffectUnknown | Replaced | NotSelected | Preempted => true,
             Cancelled => {
                 command.cancel_time.is_some_and(|cancel_time| cancel_time <= time)
                     || (has_lost_disk && simulation.get_operators().is_withdrawn(index))

@@ -40,6 +40,11 @@ pub(super) fn has_uploads(seed: u64) -> bool {
     seed / FAMILY_SEED_COUNT / 8 % 2 == 1
 }
 
+/// From their third repetition on, the families also have exclusion groups.
+pub(super) fn has_groups(seed: u64) -> bool {
+    seed / FAMILY_SEED_COUNT / 8 >= 2
+}
+
 impl RandomRun {
     /// Adds two uploads for the targets of other commands. A member follows the one before it in every second upload, and a
     /// quarter of the members are cancelled.

@@ -39,6 +39,8 @@ impl RandomRun {
             ("subscribers", options.entries_per_s == 0),
             ("predecessor", scenario.commands.iter().any(|command| command.predecessor.is_some())),
             ("expired predecessor", scenario.commands.iter().any(|command| command.expiry_time.is_some())),
+            ("replacement", scenario.commands.iter().any(|command| command.replaces.is_some())),
+            ("selection", scenario.commands.iter().any(|command| command.select_time.is_some())),
         ]);
         let cases = self.cancellation_case.iter().map(format_variant);
         faults

@@ -222,6 +222,11 @@ fn keep_promises_on_random_seeds_with_uploads() {
 }
 
 #[test]
+fn run_at_most_one_member_of_each_group_on_random_seeds() {
+    assert_seeds_pass(16_000_000..16_000_004);
+}
+
+#[test]
 fn keep_promises_when_only_gateway_forges_time() {
     assert_seeds_pass(5352..5353);
 }

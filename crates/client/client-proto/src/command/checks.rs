@@ -46,14 +46,32 @@ impl Client {
         Ok(signer.check_approval(&report, target.as_ref())?.effect)
     }
 
-    /// Checks an order before it is signed, for an issue and for a dry run alike: its limits, and its predecessor if that is
-    /// found in time. That of a campaign's command is issued with it.
+    /// Returns the link for [`CommandOrder::set_group_link`] of an order that replaces command `id`, or is an alternative to it.
+    pub async fn draft_group_link(
+        &self,
+        center: NodeId,
+        id: CommandId,
+        is_alternative: bool,
+        now: MissionTime,
+    ) -> Result<GroupLink, ClientError> {
+        let (report, signer) =
+            futures::try_join!(self.get_command_report(center, id), self.fetch_signer_context(center, now))?;
+        Ok(signer.draft_group_link(&report, is_alternative)?)
+    }
+
+    /// Checks an order before it is signed, for an issue and for a dry run alike: its limits, and its predecessor and
+    /// its group if those are found in time. The predecessor of a campaign's command is issued with it.
     pub async fn check_new_order(&self, center: NodeId, order: &CommandOrder) -> Result<(), ClientError> {
         SignedCommand::create_unsigned(order.clone()).check_limits(&self.get_session().get_head().state.registry)?;
         if let (Some(id), None) = (order.predecessor, &order.extensions.campaign)
             && let Ok(predecessor) = self.limit_optional_read(center, self.get_command_report(center, id)).await
         {
             predecessor.check_successor(order)?;
+        }
+        if let Some(id) = order.get_group_id()
+            && let Ok(first) = self.limit_optional_read(center, self.get_command_report(center, id)).await
+        {
+            first.check_group_link(order)?;
         }
         Ok(())
     }

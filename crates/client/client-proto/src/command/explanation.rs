@@ -150,7 +150,10 @@ impl Explainer<'_> {
     fn describe_end(&self) -> Option<String> {
         let report = self.report;
         Some(match self.status.stage {
-            CommandStage::Reported(kind) => describe_outcome(kind, &report.command.order.action).into(),
+            CommandStage::Reported(kind) => {
+                let other = describe_group_result(report).filter(|_| !kind.is_start());
+                format!("{}{}", describe_outcome(kind, &report.command.order.action), other.unwrap_or_default())
+            }
             CommandStage::OutcomeUnknown => "The satellite's outcome is overdue; the command may have run.".into(),
             CommandStage::Orphaned => return self.status.is_run_unknown.then(|| "It may have run.".into()),
             CommandStage::WindowEnded
@@ -174,7 +177,7 @@ impl Explainer<'_> {
         {
             return Some(self.describe_approval());
         }
-        if !self.status.obstacles.is_empty() {
+        if !self.status.obstacles.iter().all(Obstacle::is_undecided) {
             return None;
         }
         Some(String::from(match stage {
@@ -259,7 +262,10 @@ impl Explainer<'_> {
 
     /// Returns the subject of a sentence about the awaited event, and its expected time.
     fn find_expectation(&self) -> Option<(&'static str, MissionTime)> {
+        // An alternative has no start to forecast, but operators must know when they can select it.
+        let is_unselected = matches!(self.status.obstacles[..], [Obstacle::Unselected { .. }]);
         let forecast = self.progress.forecast.filter(|_| self.status.allows_forecast());
+        let forecast = forecast.or(self.progress.hypothetical_forecast.filter(|_| is_unselected));
         match self.status.awaited? {
             AwaitedEvent::RootFinality => Some(("That", forecast?.root_final.expected?)),
             AwaitedEvent::Uplink => Some(("Its arrival", forecast?.uplinked.expected?)),
@@ -275,6 +281,19 @@ impl Explainer<'_> {
     fn list_warnings(&self) -> Vec<String> {
         let report = self.report;
         let mut warnings = Vec::new();
+        if !self.status.is_terminal {
+            let is_held = |stage| stage == CommandStage::Reported(OutcomeKind::Held);
+            let held = report.list_other_members().filter(|member| is_held(member.request.stage));
+            warnings.extend(held.map(|member| {
+                let id = member.get_id();
+                format!("Command {id} of its group is held. If that can have run, none starts before its confirmation.")
+            }));
+            if is_held(self.status.stage) && report.command.order.get_group_role() == GroupRole::Alternative {
+                warnings.push(
+                    "The satellite may have lost a selection of it, so repeat that after the confirmation.".into(),
+                );
+            }
+        }
         if report.has_pending_release() {
             warnings.push(
                 "WARNING: a pending hazard table makes it routine. A gateway that has that table sends it without an \
@@ -325,9 +344,32 @@ impl Explainer<'_> {
     }
 }
 
+/// Names what has taken the position of the ended command in its group.
+fn describe_group_result(report: &CommandReport) -> Option<String> {
+    let group = report.group.as_ref()?;
+    if let Some(member) = group.find_started_member().filter(|member| member.get_id() != report.id) {
+        return Some(format!(" Of its group, command {} has started.", member.get_id()));
+    }
+    let decision = group.find_last_decision().filter(|decision| decision.get_id() != report.id)?;
+    Some(match decision.get_chosen_member() {
+        None => " Operators have selected no command of its group.".into(),
+        Some(member) if member == report.id => return None,
+        Some(member) => format!(" Of its group, operators have chosen command {member}."),
+    })
+}
+
 fn describe_outcome(kind: OutcomeKind, action: &CommandAction) -> &'static str {
     match kind {
         OutcomeKind::Executed if action.is_cancellation() => "The command that it names has ended without a run.",
+        OutcomeKind::Executed if matches!(action, CommandAction::Select { .. }) => "The satellite has applied it.",
+        OutcomeKind::Expired if matches!(action, CommandAction::Select { .. }) => {
+            "The command that it names had ended, or was not on board in time."
+        }
+        OutcomeKind::Replaced => "The satellite has signed that a later decision overrides it, so it has no effect.",
+        OutcomeKind::NotSelected => "The satellite has signed that it was not selected in time, and never runs.",
+        OutcomeKind::Preempted => {
+            "It came too late, and has no effect: another command of its group had started, or may have."
+        }
         OutcomeKind::Executed => "The satellite has executed it.",
         OutcomeKind::Forwarded => {
             "The satellite's command handler acknowledges nothing; check telemetry for the effect."

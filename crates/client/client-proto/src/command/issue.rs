@@ -129,6 +129,22 @@ impl Submitter {
         Ok((command.order.compute_id(), self.submit_entries(vec![Entry::Command(Box::new(command))]).await?))
     }
 
+    /// Logs a selection of command `id`, or with `ends_all` of no member of its group, and returns the selection's identifier.
+    /// It awaits the same call by a second person, and holds once the target has signed it as executed.
+    pub async fn select_command(
+        &self,
+        id: CommandId,
+        ends_all: bool,
+        now: MissionTime,
+    ) -> Result<(CommandId, Acknowledgement), ClientError> {
+        let read_report = self.get_client().get_command_report(self.get_center(), id);
+        let (report, signer) = futures::try_join!(read_report, self.fetch_signer_context(now))?;
+        let (permission, order) = signer.check_selection(&report, ends_all)?;
+        let nonce = self.get_client().get_session().draw_random();
+        let command = self.sign_request(permission, CommandOrder { nonce, ..order })?;
+        Ok((command.order.compute_id(), self.submit_entries(vec![Entry::Command(Box::new(command))]).await?))
+    }
+
     /// Signs and logs the orders of a campaign, as [sequences](SignedCommand::sign_orders) where they form any. If one is
     /// invalid, none is logged.
     pub async fn issue_campaign(&self, orders: Vec<CommandOrder>) -> Result<(), ClientError> {

@@ -276,7 +276,11 @@ impl<'a> Lookup<'a> {
         if ids.iter().filter_map(|id| self.catalog.get_report(*id)).any(lacks_outcome) {
             self.add_branch_orders(self.client.get_timeouts().failover * OTHER_CENTER_TIMEOUT_FACTOR).await;
         }
-        let mut related_ids = Vec::from_iter(ids.iter().flat_map(|id| self.catalog.list_requests(id)));
+        let groups = BTreeSet::from_iter(ids.iter().filter_map(|id| self.catalog.find_order(*id)?.1.get_group_id()));
+        if !groups.is_empty() {
+            self.add_commands(&Vec::from_iter(groups.iter().copied())).await?;
+        }
+        let mut related_ids = Vec::from_iter(ids.iter().chain(&groups).flat_map(|id| self.catalog.list_requests(id)));
         related_ids.extend(ids.iter().filter_map(|id| self.catalog.find_order(*id)?.1.compute_target_id()));
         // One cancellation can name a whole campaign.
         related_ids.sort_unstable();

@@ -78,7 +78,7 @@ impl CommandCatalog {
                 let related = archive.list_campaigns(id).into_iter().chain(previous).chain(order.list_target_ids());
                 pending.extend(related.map(|id| (id, true)));
             }
-            pending.extend(order.compute_target_id().map(|target| (target, false)));
+            pending.extend(order.compute_target_id().or(order.get_group_id()).map(|target| (target, false)));
         }
     }
 

@@ -6,7 +6,9 @@ pub use archiving::{CatalogCheckpoint, CommandArchive};
 
 use crate::pending_operations::list_keyed_satellites;
 use crate::report::{ChainQueries, LogCoverage};
-use crate::{CommandReport, FleetKeys, LoggedEntry, SatelliteVersions, links::LinkIndex, shares::PrincipalShares};
+use crate::{
+    CommandGroup, CommandReport, FleetKeys, LoggedEntry, SatelliteVersions, links::LinkIndex, shares::PrincipalShares,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;
 use std::borrow::Cow;
@@ -19,7 +21,7 @@ pub struct CommandCatalog {
     locations_by_command: BTreeMap<CommandId, BTreeSet<EntryLocation>>,
     /// The orders of forked logs outside the root's anchor. `entries` can have another entry at such a location.
     branch_orders: BTreeMap<CommandId, Vec<LoggedEntry>>,
-    /// The cancellations and confirmations of each command, and the inverse.
+    /// The cancellations and confirmations of each command and the later orders of its group, and the inverse.
     requests_by_target: HashMap<CommandId, BTreeSet<CommandId>>,
     targets_by_request: HashMap<CommandId, Vec<CommandId>>,
     operations: BTreeMap<EntryLocation, LoggedOperation>,
@@ -148,7 +150,7 @@ impl CommandCatalog {
     pub fn add_branch_order(&mut self, entry: LoggedEntry) {
         let Entry::Command(command) = &entry.leaf.entry else { return };
         let id = command.order.compute_id();
-        self.record_targets(id, command.order.list_target_ids());
+        self.record_targets(id, command.order.list_related_ids());
         let orders = self.branch_orders.entry(id).or_default();
         orders.retain(|order| !is_same_entry(order, &entry));
         orders.push(entry);
@@ -180,7 +182,7 @@ impl CommandCatalog {
         self.operations.values()
     }
 
-    /// Lists the logged orders that cancel or confirm `command`.
+    /// Lists the logged orders that cancel or confirm `command`, or name it as the first of their group.
     pub fn list_requests(&self, command: &CommandId) -> impl Iterator<Item = CommandId> {
         self.requests_by_target.get(command).into_iter().flatten().copied()
     }
@@ -217,6 +219,7 @@ impl CommandCatalog {
             let has_ended = self.reports.get(&command).is_some_and(|report| report.get_terminal_outcome().is_some());
             ids.extend(order.predecessor.filter(|_| !has_ended));
             ids.extend(order.compute_target_id());
+            ids.extend(order.get_group_id());
             ids.extend(order.extensions.campaign.as_ref().and_then(|link| link.previous));
         }
         ids
@@ -258,10 +261,28 @@ impl CommandCatalog {
             report.apply_target(&target);
         }
         let derive_request = |id| report.derive_request(keys, id, self.list_entries(&id).collect(), chains);
-        let mut requests: Vec<_> = self.list_requests(&command).filter_map(derive_request).collect();
+        let is_linked = |id: &CommandId| self.find_order(*id).is_some_and(|(_, order)| order.get_group_id().is_some());
+        let mut requests: Vec<_> =
+            self.list_requests(&command).filter(|id| !is_linked(id)).filter_map(derive_request).collect();
         requests.sort_by_key(|request| (request.issued_at, request.location));
         for request in requests {
             report.add_request(keys, request);
+        }
+        let group_id = report.get_group_id();
+        let linked_ids = Vec::from_iter(self.list_requests(&group_id).filter(is_linked));
+        if report.command.order.extensions.group.is_some() || !linked_ids.is_empty() {
+            let reports = Vec::from_iter([group_id].into_iter().chain(linked_ids).filter_map(derive_report));
+            let find_confirmation_time = |member| {
+                let entries =
+                    self.list_requests(&member).flat_map(|request| self.list_entries(&request).collect::<Vec<_>>());
+                let confirms_member = |order: &CommandOrder| order.compute_confirmed_id() == Some(member);
+                entries
+                    .filter(|entry| entry.leaf.entry.get_order().is_some_and(confirms_member))
+                    .map(|entry| entry.leaf.time)
+                    .max()
+            };
+            report.group =
+                CommandGroup::from_reports(group_id, report.command.order.satellite, &reports, find_confirmation_time);
         }
         report.restore_unapproved_end();
         report.coverage =
@@ -319,13 +340,13 @@ impl CommandCatalog {
         self.reports.get(&command)
     }
 
-    /// Lists the commands that the order in `entry` cancels or confirms.
+    /// Lists the commands that the order in `entry` cancels or confirms, and the first of its group.
     pub fn list_target_ids(entry: &Entry) -> Vec<CommandId> {
         let order = match entry.get_link().map(|signed| &signed.link.event) {
             Some(ChainEvent::Outcome { copy: Some(copy), .. }) => Some(&copy.command.order),
             _ => entry.get_order(),
         };
-        order.map_or(Vec::new(), CommandOrder::list_target_ids)
+        order.map_or(Vec::new(), CommandOrder::list_related_ids)
     }
 
     fn record_targets(&mut self, request: CommandId, targets: Vec<CommandId>) {
@@ -427,6 +448,10 @@ impl CommandCatalog {
             self.locations_by_command.contains_key(target) || self.branch_orders.contains_key(target)
         }));
         self.stale_commands.extend(self.requests_by_target.get(&command).into_iter().flatten());
+        // Each order of a group is in the reports of all others.
+        if let Some([target]) = self.targets_by_request.get(&command).map(Vec::as_slice) {
+            self.stale_commands.extend(self.requests_by_target.get(target).into_iter().flatten());
+        }
     }
 }
 

@@ -125,6 +125,7 @@ impl CommandReport {
             logged_at: copy.logged_at,
             cancellations: Vec::new(),
             confirmations: Vec::new(),
+            group: None,
             deliveries,
             outcomes,
             replaced_key_outcomes,

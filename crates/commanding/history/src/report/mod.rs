@@ -2,10 +2,12 @@
 
 mod coverage;
 mod derivation;
+mod group;
 mod requests;
 
 pub(crate) use coverage::LogCoverage;
 pub use coverage::may_have_lost_tail;
+pub use group::{CommandGroup, GroupOrder};
 pub use requests::CommandRequest;
 
 use crate::authorization::Authorization;
@@ -56,6 +58,8 @@ pub struct CommandReport {
     pub logged_at: MissionTime,
     pub cancellations: Vec<CommandRequest>,
     pub confirmations: Vec<CommandRequest>,
+    /// Set if it has or is a replacement or an alternative, or is a selection.
+    pub group: Option<CommandGroup>,
     pub deliveries: Vec<Delivery>,
     /// Verified against the target's key. The last one determines the stage.
     pub outcomes: Vec<Outcome>,
@@ -181,7 +185,8 @@ impl CommandReport {
         let order = &self.command.order;
         let has_condition =
             order.execute_at.is_some() || order.predecessor.is_some() || order.extensions.campaign.is_some();
-        self.stage.is_under_way() && (self.class == CommandClass::Hazardous || has_condition)
+        self.stage.is_under_way()
+            && (self.class == CommandClass::Hazardous || has_condition || order.extensions.group.is_some())
     }
 
     /// Returns whether a [`crate::StatusEvidence`] other than the default can change its status.

@@ -2,6 +2,7 @@
 //!
 //! They keep honest operators from signing what should not run. The gate does not rely on them.
 
+mod group;
 mod permission;
 mod refusal;
 
@@ -42,8 +43,12 @@ impl SignerContext {
             return Err(CommandRefusal::PartOfCampaign(report.id));
         }
         let Some(target_id) = order.compute_target_id() else {
-            let effect =
-                if order.action.is_cancellation() { SignatureEffect::Cancel } else { SignatureEffect::Release };
+            let effect = match order.action {
+                CommandAction::Select { choice: Some(_) } => SignatureEffect::Select,
+                CommandAction::Select { choice: None } => SignatureEffect::SelectNone,
+                _ if order.action.is_cancellation() => SignatureEffect::Cancel,
+                _ => SignatureEffect::Release,
+            };
             return Ok(Permission { effect, report, request: None });
         };
         let target = target.ok_or(CommandRefusal::UnknownTarget(target_id))?;
@@ -171,7 +176,8 @@ impl SignerContext {
         if self.is_signer(&report.signers) {
             return Err(CommandRefusal::AlreadySigned(report.id));
         }
-        self.require_role(Role::Approver)
+        self.require_role(Role::Approver)?;
+        self.check_group_approval(report)
     }
 
     fn check_cancellable(&self, report: &CommandReport) -> Result<(), CommandRefusal> {
@@ -192,6 +198,7 @@ impl SignerContext {
         if self.now > report.command.order.get_start_deadline() {
             return Err(CommandRefusal::Expired(report.id));
         }
+        self.check_group_confirmation(report)?;
         Ok(boot)
     }
 

@@ -1,6 +1,7 @@
 //! What an allowed signature does.
 
 use crate::{CommandReport, CommandRequest};
+use orbital_protocol::{CommandAction, GroupRole};
 use serde::Serialize;
 use std::fmt;
 
@@ -16,11 +17,17 @@ pub enum SignatureEffect {
     RequestConfirmation,
     /// The owner's signature on a hazardous packet that was logged without one.
     RequestApproval,
+    /// The member runs, and no other of its group.
+    Select,
+    /// No member of the group runs.
+    SelectNone,
+    RequestSelection,
+    RequestSelectionOfNone,
 }
 
 impl SignatureEffect {
     pub fn needs_approver(self) -> bool {
-        matches!(self, Self::RequestCancellation | Self::RequestConfirmation | Self::RequestApproval)
+        !matches!(self, Self::Release | Self::Cancel | Self::Confirm | Self::Select | Self::SelectNone)
     }
 }
 
@@ -38,15 +45,32 @@ impl fmt::Display for Permission<'_> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         const CANCELLATION_NOTE: &str = " That holds only if the cancellation arrives before the command starts.";
         const CONFIRMATION_NOTE: &str = " If the command ran before the restart, it runs again.";
+        const SELECTION_NOTE: &str = " That holds only if the selection arrives before a command of the group starts.";
         let (verb, note) = match self.effect {
+            SignatureEffect::Release if self.report.command.order.get_group_role() == GroupRole::Replacement => {
+                ("releases", " It runs instead of the command that it replaces, if it is on board before that starts.")
+            }
+            SignatureEffect::Release if self.report.command.order.get_group_role() == GroupRole::Alternative => {
+                ("releases", " It runs only if two people select it.")
+            }
             SignatureEffect::Release => ("releases", ""),
             SignatureEffect::RequestApproval => ("issues", ""),
             SignatureEffect::Cancel => ("cancels", CANCELLATION_NOTE),
             SignatureEffect::Confirm => ("confirms held", CONFIRMATION_NOTE),
             SignatureEffect::RequestCancellation => ("requests the cancellation of", CANCELLATION_NOTE),
             SignatureEffect::RequestConfirmation => ("requests the confirmation of held", CONFIRMATION_NOTE),
+            SignatureEffect::Select => ("selects", SELECTION_NOTE),
+            SignatureEffect::SelectNone => ("ends every command in the group of", SELECTION_NOTE),
+            SignatureEffect::RequestSelection => ("requests the selection of", SELECTION_NOTE),
+            SignatureEffect::RequestSelectionOfNone => {
+                ("requests the end of every command in the group of", SELECTION_NOTE)
+            }
         };
         let CommandReport { id, command, .. } = self.report;
+        let id = match command.order.action {
+            CommandAction::Select { choice } => choice.unwrap_or(self.report.get_group_id()),
+            _ => *id,
+        };
         write!(formatter, "Your signature {verb} command {id:.12} for satellite {}.{note}", command.order.satellite)?;
         if self.effect.needs_approver() {
             formatter.write_str(" Your signature has no effect until a second person approves.")?;

@@ -40,7 +40,7 @@ pub enum CommandRefusal {
     #[error("the satellite has restarted since the confirmation of command {0} was requested; confirm it again")]
     WrongBoot(CommandId),
     #[error(
-        "command {0} is a cancellation or confirmation, which cannot be cancelled; cancel the command that a confirmation names, or issue a cancelled command again"
+        "command {0} is a cancellation, confirmation or selection, which cannot be cancelled; cancel the command that it names, or issue a cancelled command again"
     )]
     NotCancellable(CommandId),
     #[error("only an operator who signed command {0} may cancel it alone; two others can cancel it together")]
@@ -53,6 +53,22 @@ pub enum CommandRefusal {
         "the satellite cannot know predecessor {0}: it is for another satellite, or its window ended over 60 days earlier"
     )]
     UnknownPredecessor(CommandId),
+    #[error("command {0} is a cancellation, confirmation, selection or recovery command, which no group can hold")]
+    NotReplaceable(CommandId),
+    #[error("command {0} is an alternative that is not selected; cancel it and add another alternative instead")]
+    UnselectedAlternative(CommandId),
+    #[error("command {0} has no alternative or replacement, so there is nothing to select")]
+    NoGroup(CommandId),
+    #[error("command {0} lacks its approval or has lost it, so it cannot be selected")]
+    NotApproved(CommandId),
+    #[error("replacement or selection {decision} overrides command {command}; replace the command that it chooses")]
+    Superseded { command: CommandId, decision: CommandId },
+    #[error("the order's group link misstates command {0}, or names it for another satellite; draft the link again")]
+    FalseGroupLink(CommandId),
+    #[error(
+        "command {member} of the group of {command} may have run, and the satellite has not reported on it since its restart; wait for that"
+    )]
+    MemberUnreported { command: CommandId, member: CommandId },
     #[error(transparent)]
     Excess(gateway::ExcessOrder),
     #[error(transparent)]
@@ -76,6 +92,11 @@ impl CommandRefusal {
             Self::Invalid { .. } | Self::InvalidCampaign(_) | Self::UnknownPredecessor(_) | Self::Excess(_) => {
                 "invalid"
             }
+            Self::NotReplaceable(_) | Self::UnselectedAlternative(_) | Self::FalseGroupLink(_) => "invalid",
+            Self::NoGroup(_) => "no-group",
+            Self::NotApproved(_) => "not-approved",
+            Self::Superseded { .. } => "superseded",
+            Self::MemberUnreported { .. } => "member-unreported",
             Self::CancellationRequested { .. } => "cancellation-requested",
             Self::Finished { .. } => "too-late",
             Self::NotHeld { .. } => "not-held",

@@ -50,6 +50,8 @@ pub enum AwaitedEvent {
     /// Its time, its image or its predecessor.
     Start,
     Confirmation,
+    /// Two people have yet to select the alternative, or another member of its group.
+    Selection,
     /// The target's answer to a cancellation.
     Cancellation,
     /// The downlink of the target's last word.
@@ -107,6 +109,10 @@ impl CommandReport {
             return None;
         }
         let has_lost_tail = self.coverage.has_lost_tail(state);
+        let is_unselected = self.command.order.get_group_role() == GroupRole::Alternative && !self.has_selection();
+        if is_unselected && !has_lost_tail && self.unread_centers.is_empty() {
+            return None;
+        }
         let release_time = if self.release.was_deliverable {
             MissionTime::ZERO
         } else if !self.may_have_unread_release(has_lost_tail) {
@@ -155,6 +161,8 @@ impl CommandReport {
         now: MissionTime,
     ) -> Option<AwaitedEvent> {
         let obstacle = status.obstacles.first();
+        // These leave the command on its way to the target, where it may still run.
+        let is_blocked = obstacle.is_some_and(|obstacle| !obstacle.is_undecided());
         if status.is_terminal || (self.release.is_abandoned && !status.may_have_run) {
             return None;
         }
@@ -163,8 +171,12 @@ impl CommandReport {
             return Some(AwaitedEvent::ImageUpload);
         }
         let is_held = status.stage == CommandStage::Reported(OutcomeKind::Held);
-        if is_held && obstacle.is_none() && !(status.may_have_run && self.may_have_confirmation_on_board()) {
+        if is_held && !is_blocked && !(status.may_have_run && self.may_have_confirmation_on_board()) {
             return Some(AwaitedEvent::Confirmation);
+        }
+        let is_unselected = obstacle == Some(&Obstacle::Unselected { is_selection_sent: false });
+        if is_unselected && status.stage == CommandStage::Reported(OutcomeKind::Accepted) {
+            return Some(AwaitedEvent::Selection);
         }
         if status.may_have_run {
             return Some(AwaitedEvent::Outcome);
@@ -185,12 +197,13 @@ impl CommandReport {
                 AwaitedEvent::Outcome
             }
             Some(Obstacle::Stalled(_)) => AwaitedEvent::Capacity,
-            Some(_) => AwaitedEvent::Outcome,
-            None => match status.stage {
+            _ if is_blocked => AwaitedEvent::Outcome,
+            _ => match status.stage {
                 CommandStage::AwaitingRoot if evidence.lacks_quorum => AwaitedEvent::Quorum,
                 CommandStage::AwaitingRoot => AwaitedEvent::RootFinality,
                 CommandStage::AwaitingUplink => AwaitedEvent::Uplink,
                 CommandStage::Uplinked => AwaitedEvent::Acceptance,
+                _ if obstacle.is_some() => AwaitedEvent::Outcome,
                 _ => AwaitedEvent::Start,
             },
         })

@@ -39,6 +39,14 @@ pub enum Obstacle {
     Predecessor(StoppedPredecessor),
     ImageMissing,
     Stalled(StallCause),
+    /// The target has signed the start of this other member of its group.
+    Preempted(CommandId),
+    /// This replacement or selection ends it, if the target has that in time.
+    DecisionPending(CommandId),
+    /// It is an alternative, and the target has not signed for a selection of it.
+    Unselected {
+        is_selection_sent: bool,
+    },
 }
 
 impl Obstacle {
@@ -60,12 +68,21 @@ impl Obstacle {
             Self::Predecessor(_) | Self::Stalled(StallCause::PredecessorUnverifiable) => "predecessor-stopped",
             Self::ImageMissing => "image-missing",
             Self::Stalled(_) => "stalled",
+            Self::Preempted(_) => "preempted",
+            Self::DecisionPending(_) => "decision-pending",
+            Self::Unselected { is_selection_sent: false } => "unselected",
+            Self::Unselected { is_selection_sent: true } => "selection-pending",
         }
+    }
+
+    /// Returns whether only a decision in its group, which operators intend, keeps the command from a forecast.
+    pub fn is_undecided(&self) -> bool {
+        matches!(self, Self::DecisionPending(_) | Self::Unselected { .. })
     }
 
     /// Returns whether the command is still expected to start, at an unknown time.
     pub fn is_delay(&self) -> bool {
-        matches!(self.get_kind(), "image-missing" | "stalled")
+        matches!(self.get_kind(), "image-missing" | "stalled" | "selection-pending")
     }
 }
 
@@ -100,6 +117,12 @@ impl fmt::Display for Obstacle {
                 "Its image is missing at every gateway that answers. Unless the satellite has all of it, upload it again."
             }
             Self::Stalled(cause) => describe_stall(*cause),
+            Self::Preempted(id) => return write!(formatter, "Command {id} of its group has started, so it does not."),
+            Self::DecisionPending(id) => {
+                return write!(formatter, "Replacement or selection {id} ends it, if that is on board before its start.");
+            }
+            Self::Unselected { is_selection_sent: false } => "It is an alternative, and runs only if two people select it.",
+            Self::Unselected { is_selection_sent: true } => "Its selection is logged, and the satellite has not signed for that yet.",
         })
     }
 }
@@ -166,6 +189,7 @@ impl CommandReport {
             obstacles.extend((!self.release.has_valid_copy || is_retired).then_some(Obstacle::Voided));
             obstacles.extend(self.find_cancellation_obstacle());
         }
+        obstacles.extend(self.find_group_obstacle());
         obstacles.extend(evidence.is_voiding_pending.then_some(Obstacle::VoidingPending));
         obstacles.extend(evidence.stopped_predecessor.map(Obstacle::Predecessor));
         if self.is_authorized && stage.is_under_way() {
@@ -175,6 +199,22 @@ impl CommandReport {
             obstacles.extend(evidence.stall_cause.filter(is_credible).map(Obstacle::Stalled));
         }
         obstacles
+    }
+
+    fn find_group_obstacle(&self) -> Option<Obstacle> {
+        let group = self.group.as_ref()?;
+        let order = &self.command.order;
+        let choice = if let CommandAction::Select { choice } = order.action { choice } else { Some(self.id) };
+        if let Some(member) = group.find_started_member().filter(|member| Some(member.get_id()) != choice) {
+            return Some(Obstacle::Preempted(member.get_id()));
+        }
+        if let Some(decision) = self.find_excluding_decision() {
+            return Some(Obstacle::DecisionPending(decision.get_id()));
+        }
+        let list_selections = || group.list_selections(self.id);
+        let is_selected = list_selections().any(|order| order.get_terminal_outcome() == Some(OutcomeKind::Executed));
+        (order.get_group_role() == GroupRole::Alternative && !is_selected)
+            .then(|| Obstacle::Unselected { is_selection_sent: list_selections().any(|order| order.is_open()) })
     }
 
     fn find_cancellation_obstacle(&self) -> Option<Obstacle> {

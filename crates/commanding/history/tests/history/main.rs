@@ -1,5 +1,6 @@
 //! Reports and history proofs, from logs that the tests write entry by entry.
 
+mod groups;
 mod ledger;
 mod mutations;
 mod outcomes;

@@ -153,8 +153,7 @@ export interface Awaited {
 /** The server's answer on whether the signed-in principal may take an action. */
 export interface Permission {
   is_allowed: boolean;
-  effect:
-    "release" | "cancel" | "confirm" | "request-cancellation" | "request-confirmation" | "request-approval" | null;
+  effect: string | null;
   /** Another person's request, which the action approves. */
   request: string | null;
   /** What the signature does, or why it is refused. */
@@ -162,10 +161,18 @@ export interface Permission {
   command_ids?: string[];
   /** Of a cancellation, the format in which to write it. */
   format?: number;
+  /** Of a selection, the order with a nonce of 0. */
+  order_hex?: string;
+}
+
+export interface GroupOrder extends CommandRequest {
+  role: "original" | "replacement" | "alternative" | "selection";
+  choice: string | null;
 }
 
 export interface Command extends CommandRequest {
-  actions: Record<"approve" | "cancel" | "confirm", Permission>;
+  actions: Record<"approve" | "cancel" | "confirm", Permission> & Partial<Record<"select" | "select_none", Permission>>;
+  group: { orders: GroupOrder[] } | null;
   explanation: {
     awaited: string | null;
     is_run_unknown: boolean;

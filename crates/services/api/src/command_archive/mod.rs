@@ -124,7 +124,7 @@ impl ArchivedCommands {
             locations.push(entry.location);
         }
         self.locations.insert_value(&id.0, &locations);
-        for target in catalog.find_order(id).into_iter().flat_map(|(_, order)| order.list_target_ids()) {
+        for target in catalog.find_order(id).into_iter().flat_map(|(_, order)| order.list_related_ids()) {
             self.requests.insert_value([target.0, id.0].as_flattened(), &id);
         }
         self.list_summary_keys(&summary).into_iter().for_each(|(table, key)| table.insert_value(&key, &summary));

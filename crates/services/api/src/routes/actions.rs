@@ -28,6 +28,14 @@ struct ActionBody {
     /// Of a cancellation, the format in which to write it.
     #[serde(skip_serializing_if = "Option::is_none")]
     format: Option<FleetFormat>,
+    /// Of a replacement or an alternative, the `group` of the new order.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    group: Option<GroupLink>,
+    /// Of a selection, the order with a nonce of 0, and its encoding.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    order: Option<CommandOrder>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    order_hex: Option<String>,
 }
 
 impl ActionBody {
@@ -50,6 +58,30 @@ impl ActionBody {
                 request: permission.request.map(|request| request.id),
                 text: permission.to_string(),
                 ..Self::default()
+            },
+            Err(refusal) => Self::from_refusal(&refusal),
+        }
+    }
+
+    fn from_link_check(result: Result<GroupLink, CommandRefusal>, text: &str) -> Self {
+        match result {
+            Ok(link) => Self {
+                is_allowed: true,
+                effect: Some(SignatureEffect::RequestApproval),
+                text: text.into(),
+                group: Some(link),
+                ..Self::default()
+            },
+            Err(refusal) => Self::from_refusal(&refusal),
+        }
+    }
+
+    fn from_selection_check(result: Result<(Permission<'_>, CommandOrder), CommandRefusal>) -> Self {
+        match result {
+            Ok((permission, order)) => Self {
+                order_hex: Some(hex::encode(codec::encode(&order))),
+                order: Some(order),
+                ..Self::from_check(Ok(permission))
             },
             Err(refusal) => Self::from_refusal(&refusal),
         }
@@ -78,6 +110,17 @@ pub(super) struct CommandActions {
     approve: ActionBody,
     cancel: ActionBody,
     confirm: ActionBody,
+    /// Lists omit them.
+    #[serde(flatten)]
+    group: Option<GroupActions>,
+}
+
+#[derive(Serialize)]
+struct GroupActions {
+    replace: ActionBody,
+    add_alternative: ActionBody,
+    select: ActionBody,
+    select_none: ActionBody,
 }
 
 impl CommandActions {
@@ -86,7 +129,23 @@ impl CommandActions {
             approve: ActionBody::from_check(signer.check_approval(report, target)),
             cancel: ActionBody::from_check(signer.check_cancellation(report)).with_format(signer, [report]),
             confirm: ActionBody::from_check(signer.check_confirmation(report)),
+            group: None,
         }
+    }
+
+    pub fn add_group_actions(&mut self, signer: &SignerContext, report: &CommandReport) {
+        self.group = Some(GroupActions {
+            replace: ActionBody::from_link_check(
+                signer.draft_group_link(report, false),
+                "An order with this group and needs_approver runs instead, if it is on board before this command starts.",
+            ),
+            add_alternative: ActionBody::from_link_check(
+                signer.draft_group_link(report, true),
+                "An order with this group and needs_approver runs instead, if two people select it in time.",
+            ),
+            select: ActionBody::from_selection_check(signer.check_selection(report, false)),
+            select_none: ActionBody::from_selection_check(signer.check_selection(report, true)),
+        });
     }
 
     /// Names in each action that cancels a command the `dependents`, which need that command to run.

@@ -83,6 +83,7 @@ pub(super) async fn describe_command(state: &ServerState, caller: Caller, report
     drop(catalog);
     let mut body = describe_commands(state, caller, reports).await.swap_remove(0);
     body.actions.add_dependents(&dependents);
+    body.actions.add_group_actions(&caller.create_signer_context(state), &body.report);
     body
 }
 

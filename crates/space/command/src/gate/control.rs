@@ -27,7 +27,7 @@ impl Gate {
         if !inputs.is_authorized(inputs.root, bundle) {
             return Authority::Insufficient;
         }
-        if !signed.order.action.is_control() {
+        if !signed.order.action.is_control() || matches!(signed.order.action, CommandAction::Select { .. }) {
             return if inputs.is_revocation_witnessed(bundle) { Authority::Unknown } else { Authority::Sufficient };
         }
         let registry = inputs.resolve_registry(inputs.root, signed);
@@ -111,6 +111,7 @@ impl Gate {
         let authorized = self.list_authorized_targets(inputs, bundle);
         let kind = match (self.check_predecessor(order), &order.action, order.compute_confirmed_id()) {
             (Some(Decision::Refuse(kind)), ..) => Some(kind),
+            (_, CommandAction::Select { choice }, _) => self.apply_selection(inputs, id, bundle, *choice),
             (None, CommandAction::Confirm { boot, .. }, _) if *boot != self.config.boot => Some(OutcomeKind::WrongBoot),
             (None, _, Some(target)) if is_due => self.apply_confirmation(inputs, target, !authorized.is_empty()),
             (None, _, None) if is_due => self.apply_cancellation(inputs.root, id, order, &authorized),
@@ -165,7 +166,7 @@ impl Gate {
             }
             kinds.push(match self.state.get_stage(&command) {
                 None => (target.not_after <= self.state.pruned_until).then_some(OutcomeKind::EffectUnknown),
-                Some(Stage::Pending { .. }) => None,
+                Some(Stage::Pending { .. } | Stage::Group(_)) => None,
                 Some(Stage::Started) => Some(OutcomeKind::CancelledTooLate),
                 Some(Stage::Finished { kind, .. }) => Some(kind.derive_cancellation_outcome()),
             });

@@ -90,6 +90,7 @@ impl Gate {
             }
             None | Some(Decision::Wait) if awaits_root_block => return Decision::Defer,
             Some(decision) => return decision,
+            None if !self.is_chosen(command, order) => return Decision::Wait,
             None if inputs.is_revocation_witnessed(bundle) => return Decision::Wait,
             // The cancellation is not admitted, for example because its proof needs a newer root head.
             None if (inputs.is_cancelled)(command, get_command(bundle)) => return Decision::Wait,
@@ -142,7 +143,7 @@ impl Gate {
         self.holds.get(&command).map_or(has_existed, |hold| *hold == Hold::Reported)
     }
 
-    fn check_boot_and_window(
+    pub(super) fn check_boot_and_window(
         &self,
         inputs: &GateInputs,
         command: CommandId,
@@ -160,6 +161,7 @@ impl Gate {
             Some(OutcomeKind::WrongIncarnation)
         } else if self.clock.has_valid_bounds() && bounds.earliest > order.get_start_deadline() {
             Some(match order.execute_at {
+                _ if self.awaits_selection(command, order) => OutcomeKind::NotSelected,
                 _ if self.has_inconclusive_predecessor(order) => OutcomeKind::PredecessorFailed,
                 Some(_) => OutcomeKind::Missed,
                 None => OutcomeKind::Expired,

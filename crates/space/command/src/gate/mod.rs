@@ -13,6 +13,7 @@ mod clock;
 mod control;
 mod decision;
 mod disk;
+mod group;
 mod predecessor;
 mod records;
 mod state;
@@ -193,7 +194,7 @@ impl Gate {
         match self.state.get_stage(command) {
             None => true,
             Some(Stage::Pending { bundle: known, .. }) => get_command(known) != signed,
-            Some(Stage::Started) => false,
+            Some(Stage::Started | Stage::Group(_)) => false,
             Some(Stage::Finished { kind, .. }) => !signed.order.is_ended_by(*kind),
         }
     }
@@ -328,6 +329,7 @@ impl Gate {
             return Err(GateError::Full);
         }
         self.insert_record(command, record);
+        self.join_group(command, order);
         Ok(())
     }
 
@@ -378,6 +380,10 @@ impl Gate {
                 let decision = if get_order(&bundle).action.is_control() {
                     self.apply_control_order(inputs, command, &bundle)
                 } else {
+                    self.update_group(inputs, command, get_order(&bundle));
+                    if self.state.get_pending_bundle(&command).is_none() {
+                        continue;
+                    }
                     self.decide_command(inputs, command, &bundle)
                 };
                 match decision {
@@ -535,6 +541,7 @@ impl Gate {
         // Only the bundle names the predecessor, so a record without it keeps the time that it has inherited.
         if record.get_pending_bundle().is_none() && self.state.get_pending_bundle(&command).is_some() {
             record.runnable_from = self.get_runnable_time(command);
+            self.record_member_change(command, &record);
         }
         if matches!(record.stage, Stage::Finished { .. }) {
             self.holds.remove(&command);

@@ -26,6 +26,8 @@ struct Indexes {
     scheduled: BTreeSet<QueueKey>,
     unscheduled: BTreeSet<QueueKey>,
     started: BTreeSet<CommandId>,
+    /// The pending orders that name a group, after that group.
+    linked: BTreeSet<(CommandId, CommandId)>,
     /// The finished records, by `not_after`, and by the time after which they are pruned even if there is space.
     finished: BTreeSet<(MissionTime, CommandId)>,
     expiring: BTreeSet<(MissionTime, CommandId)>,
@@ -107,6 +109,12 @@ impl RecordStore {
         keys.map(|(.., command)| (command, &self.records[command]))
     }
 
+    /// Lists the pending orders that name `group`.
+    pub fn list_linked_commands(&self, group: CommandId) -> impl Iterator<Item = CommandId> {
+        let keys = self.indexes.linked.range((group, CommandId::default())..);
+        keys.take_while(move |(other, _)| *other == group).map(|(_, command)| *command)
+    }
+
     pub fn find_started_command(&self) -> Option<CommandId> {
         self.indexes.started.first().copied()
     }
@@ -177,6 +185,9 @@ impl Indexes {
                 let queue =
                     if is_sequence && accepted_at.is_some() { &mut self.scheduled } else { &mut self.unscheduled };
                 set_membership(queue, key, is_present);
+                if let Some(group) = order.get_group_id() {
+                    set_membership(&mut self.linked, (group, command), is_present);
+                }
                 charge.pending_count =
                     if is_sequence { GateLimits::weigh_sequence_order(codec::get_encoded_size(order)) } else { 1 };
                 // An entry may yet add a record for each of its targets.
@@ -185,8 +196,9 @@ impl Indexes {
                 }
             }
             Stage::Started => set_membership(&mut self.started, command, is_present),
-            Stage::Finished { kind, .. } => {
-                let has_run = kind.is_success() && matches!(record.category, Category::Command(_) | Category::Sequence);
+            Stage::Finished { .. } | Stage::Group(_) => {
+                let has_run = matches!(record.stage, Stage::Finished { kind, .. } if kind.is_success())
+                    && matches!(record.category, Category::Command(_) | Category::Sequence);
                 let retention_ms = if has_run { SUCCESS_RETENTION_MS } else { EXPIRY_GRACE_MS };
                 set_membership(&mut self.finished, (record.not_after, command), is_present);
                 set_membership(&mut self.expiring, (record.not_after.add_ms(retention_ms), command), is_present);

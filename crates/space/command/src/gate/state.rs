@@ -1,6 +1,7 @@
 //! What the gate keeps on disk.
 
 use super::admission::AdmissionPriority;
+use super::group::GroupState;
 use super::records::RecordStore;
 use crate::EXPIRY_GRACE_MS;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -135,6 +136,8 @@ pub(super) enum Stage {
         kind: OutcomeKind,
         time: MissionTime,
     },
+    /// The record is that of an exclusion group, and not of a command.
+    Group(GroupState),
 }
 
 impl Category {
@@ -157,7 +160,7 @@ impl GateStateV1 {
         let migrate_record = |(command, (center, category, operator, not_after, stage)): (CommandId, RecordV1)| {
             let runnable_from = match &stage {
                 Stage::Pending { bundle, .. } => compute_runnable_time(bundle, false),
-                Stage::Started | Stage::Finished { .. } => MissionTime::ZERO,
+                Stage::Started | Stage::Finished { .. } | Stage::Group(_) => MissionTime::ZERO,
             };
             (command, Record { center, category, operator, not_after, stage, runnable_from })
         };

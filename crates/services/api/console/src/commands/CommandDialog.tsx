@@ -14,6 +14,7 @@ import { Status } from "../ui/Status";
 import { Time } from "../ui/Time";
 import { CampaignPanel } from "./Campaigns";
 import { EXPEDITABLE_STAGES, ExpeditingGain } from "./ExpeditingGain";
+import { GroupTable } from "./GroupTable";
 import {
   CancellationAlert,
   CommandLink,
@@ -99,6 +100,7 @@ function CommandPanel({ id }: { id: string }): VNode {
               <Actions command={command} order={order} />
             </>
           )}
+          <GroupTable command={command} />
           <h3>Progress</h3>
           <Progress command={command} />
           {EXPEDITABLE_STAGES.includes(command.stage) && <ExpeditingGain id={id} />}

@@ -96,6 +96,14 @@ export function describeAction(
           </>
         ),
       };
+    case "select":
+      return {
+        Action: (
+          <>
+            <strong>select</strong> {action.choice === null ? "none" : <CommandLink id={action.choice} />}
+          </>
+        ),
+      };
     default:
       return {
         Action: (
@@ -110,7 +118,10 @@ export function describeAction(
 
 export function OrderView({ order, command }: { order: Order; command?: Command }): VNode {
   const hasOwnerSigned = command?.signers.some((signer) => signer.principal === order.owner) ?? false;
-  const { campaign, owner, predecessor } = order;
+  const { campaign, group, owner, predecessor } = order;
+  const rival = group?.rivals[0] ?? group?.first;
+  const relation =
+    order.action.kind === "select" ? "In the group of" : group?.isAlternative ? "Alternative to" : "Replaces";
   return (
     <div class="order">
       <Fields
@@ -125,6 +136,8 @@ export function OrderView({ order, command }: { order: Order; command?: Command 
           Campaign:
             campaign && `${escapeText(campaign.name)}, command ${campaign.index + 1} of ${campaign.commandCount}`,
           Predecessor: predecessor && <CommandLink id={predecessor} />,
+          [relation]: rival && <CommandLink id={rival} />,
+          Condition: group?.isAlternative && "runs only if two people select it",
           [hasOwnerSigned ? "Author" : "Owner"]: owner !== null && <PrincipalName id={owner} />,
           Identifier: <code>{order.id}</code>,
         }}

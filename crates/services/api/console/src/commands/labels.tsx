@@ -19,6 +19,9 @@ export const STAGE_SEVERITIES: Record<string, Severity> = {
   forwarded: "good",
   withdrawn: "neutral",
   cancelled: "neutral",
+  replaced: "neutral",
+  "not-selected": "neutral",
+  preempted: "bad",
   "cancelled-too-late": "bad",
   "window-ended": "bad",
   "outcome-unknown": "bad",
@@ -44,6 +47,10 @@ const OBSTACLE_MARKS: Record<string, string> = {
   "cancellation-voided": "cancel it again",
   "image-missing": "no gateway has its image",
   stalled: "stalled",
+  preempted: "too late",
+  "decision-pending": "being replaced",
+  unselected: "not selected",
+  "selection-pending": "selection under way",
 };
 
 export const formatObstacle = (kind: string): string => OBSTACLE_MARKS[kind] ?? kind;

@@ -6,6 +6,8 @@ import type { Campaign, Command, CommandDetail, Permission } from "../types";
 import {
   createCancellation,
   createConfirmation,
+  decodeDraft,
+  isSelection,
   planCancellations,
   verifyOrder,
   type Action,
@@ -18,7 +20,7 @@ export interface Operation {
   /** Changes with all that the review shows, so that a review does not outlive the state that it was made for. */
   key: string;
   label: string;
-  noun: "approval" | "cancellation" | "confirmation";
+  noun: "approval" | "cancellation" | "confirmation" | "selection";
   consequence: string;
   /** The commands that it covers. */
   commands: Command[];
@@ -36,6 +38,7 @@ const NOUNS: Record<Action["kind"], Operation["noun"]> = {
   cancel: "cancellation",
   "cancel-commands": "cancellation",
   confirm: "confirmation",
+  select: "selection",
 };
 
 /** Returns the operation if `permission` allows it. */
@@ -65,6 +68,20 @@ async function draftRequestApproval(token: string, id: string, kind: Action["kin
   if (order.action.kind !== kind || order.targetId !== target.id)
     throw new Error(`The server named request ${id}, which does not ${kind} this command.`);
   return draftApproval({ command, order });
+}
+
+/** The server drafts a selection or names another person's, which must select `choice` in the group of `member`. */
+async function draftSelection(
+  token: string,
+  permission: Permission,
+  member: Order,
+  choice: string | null,
+): Promise<Draft> {
+  const { request, order_hex } = permission;
+  const command = request && (await fetchJson<CommandDetail>(token, `commands/${encodeURIComponent(request)}`));
+  const order = await (command ? verifyOrder(command.order_hex, request) : decodeDraft(order_hex ?? ""));
+  if (!isSelection(order, member, choice)) throw new Error("The server sent another order than this selection.");
+  return command ? draftApproval({ command, order }) : { order, signatures: [], path: "commands" };
 }
 
 function draftBatch(orders: SignedOrder[], path: string): Draft {
@@ -114,8 +131,17 @@ export function listCampaignOperations(
 }
 
 export function listOperations({ token, principal }: Session, command: CommandDetail, order: Order): Operation[] {
-  const { approve, cancel, confirm } = command.actions;
+  const { approve, cancel, confirm, select, select_none } = command.actions;
   const commands = [command];
+  const offerSelection = (permission: Permission | undefined, label: string, choice: string | null): Operation[] =>
+    permission && !command.is_terminal
+      ? offerOperation(permission, {
+          label,
+          noun: "selection",
+          commands,
+          createDraft: () => draftSelection(token, permission, order, choice),
+        })
+      : [];
   const noun = NOUNS[order.action.kind];
   return [
     ...offerOperation(approve, {
@@ -128,6 +154,8 @@ export function listOperations({ token, principal }: Session, command: CommandDe
         return { ...draftApproval({ command, order }), targets };
       },
     }),
+    ...offerSelection(select, "Select this command", order.id),
+    ...offerSelection(select_none, "Run none of the group", null),
     ...offerOperation(confirm, {
       label: "Confirm",
       noun: "confirmation",

@@ -7,7 +7,7 @@ import { ByteReader, encodeInteger, encodeVector, hashValue, joinBytes } from ".
 /** Added to the number of signatures if the proof of a sequence follows them. */
 const SEQUENCE_FLAG = 2 ** 31;
 export const ORDER_DOMAIN = "orbital/1/command";
-const ACTION_TAGS = { packet: 0, softwareLoad: 1, cancel: 2, confirm: 3, cancelCommands: 4 };
+const ACTION_TAGS = { packet: 0, softwareLoad: 1, cancel: 2, confirm: 3, cancelCommands: 4, select: 5 };
 const MAX_CANCELLATION_TARGET_COUNT = 100;
 const MAX_CANCELLATION_BYTES = 6 * 1024;
 const EXTENSION_TAGS = {
@@ -18,6 +18,7 @@ const EXTENSION_TAGS = {
   reason: 132,
   dictionary: 133,
   campaign: 134,
+  group: 136,
 };
 export const DEFAULT_TOLERANCE_MS = 60_000;
 
@@ -26,7 +27,8 @@ export type Action =
   | { kind: "software-load"; digest: string; size: number }
   | { kind: "cancel"; orderHash: string }
   | { kind: "confirm"; orderHash: string; boot: string }
-  | { kind: "cancel-commands"; targets: CancellationTarget[] };
+  | { kind: "cancel-commands"; targets: CancellationTarget[] }
+  | { kind: "select"; choice: string | null };
 
 type CancellationTarget = Pick<OrderFields, "incarnation" | "notBeforeMs" | "notAfterMs" | "owner"> & {
   orderHash: string;
@@ -46,6 +48,13 @@ interface CampaignLink {
   previous: string | null;
 }
 
+interface GroupLink {
+  first: string | null;
+  revision: number;
+  isAlternative: boolean;
+  rivals: string[];
+}
+
 interface OrderFields {
   nonce: string;
   satellite: number;
@@ -61,6 +70,7 @@ interface OrderFields {
   reason: string | null;
   dictionary: string | null;
   campaign: CampaignLink | null;
+  group: GroupLink | null;
   action: Action;
 }
 
@@ -93,6 +103,7 @@ export async function decodeOrder(bytes: Bytes): Promise<Order> {
     reason: reader.consumeTag(EXTENSION_TAGS.reason) ? reader.readString() : null,
     dictionary: reader.consumeTag(EXTENSION_TAGS.dictionary) ? reader.readHex(32) : null,
     campaign: reader.consumeTag(EXTENSION_TAGS.campaign) ? readCampaignLink(reader) : null,
+    group: reader.consumeTag(EXTENSION_TAGS.group) ? readGroupLink(reader) : null,
     action: readAction(reader),
   };
   reader.checkEnd();
@@ -233,6 +244,34 @@ const readCampaignLink = (reader: ByteReader): CampaignLink => ({
   previous: reader.readOption(() => reader.readHex(32)),
 });
 
+function readGroupLink(reader: ByteReader): GroupLink {
+  function readMember(): string {
+    const id = reader.readHex(32);
+    // The server and the approver's client check the member's times against its order.
+    reader.readHex(16);
+    return id;
+  }
+  const link = { first: reader.readOption(readMember), revision: reader.readInteger(4) };
+  const isAlternative = reader.readOption(() => true) ?? false;
+  const rivals = [];
+  for (let count = reader.readInteger(4); count > 0; count -= 1) rivals.push(readMember());
+  return { ...link, isAlternative, rivals };
+}
+
+/** Returns whether `order` selects `choice` in the group of `member`. */
+export const isSelection = (order: Order, member: Order, choice: string | null): boolean =>
+  order.action.kind === "select" &&
+  order.action.choice === choice &&
+  order.satellite === member.satellite &&
+  order.group?.first === (member.group?.first ?? member.id);
+
+/** Gives the order that the server has drafted a random nonce. */
+export function decodeDraft(orderHex: string): Promise<Order> {
+  const bytes = decodeHex(orderHex);
+  crypto.getRandomValues(bytes.subarray(0, 16));
+  return decodeOrder(bytes);
+}
+
 function readAction(reader: ByteReader): Action {
   const tag = reader.readInteger(1);
   switch (tag) {
@@ -244,6 +283,8 @@ function readAction(reader: ByteReader): Action {
       return { kind: "cancel", orderHash: reader.readHex(32) };
     case ACTION_TAGS.confirm:
       return { kind: "confirm", orderHash: reader.readHex(32), boot: reader.readHex(16) };
+    case ACTION_TAGS.select:
+      return { kind: "select", choice: reader.readOption(() => reader.readHex(32)) };
     case ACTION_TAGS.cancelCommands: {
       const targets = [];
       for (let count = reader.readInteger(4); count > 0; count -= 1) targets.push(readTarget(reader));

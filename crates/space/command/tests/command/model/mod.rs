@@ -2,6 +2,7 @@
 //! [`delivery`] draws sequences of events on a network of production couriers.
 
 mod delivery;
+mod groups;
 mod properties;
 mod world;
 
@@ -87,8 +88,45 @@ const SHARED_CLOCK_EVENTS: &[Event] = &[
     Advance,
 ];
 
-/// Applies `prefix`, then every sequence of at most `max_depth` of `events`, and then lets all remaining time pass.
+const DECISION_EVENTS: &[Event] = &[
+    Uplink(Order::Burn),
+    Uplink(Order::EarlyReplacement),
+    Uplink(Order::LateReplacement),
+    Uplink(Order::Alternative),
+    Select(Some(Order::Alternative)),
+    Select(None),
+    Advance,
+];
+const GROUP_POWER_EVENTS: &[Event] = &[
+    Restart,
+    LosePowerBefore(WriteStep::Write),
+    LosePowerBefore(WriteStep::Increment),
+    LosePowerBefore(WriteStep::Dispatch),
+    Brief(Peer::Gateway),
+    Uplink(Order::EarlyReplacement),
+    Uplink(Order::LateReplacement),
+    Advance,
+];
+const GROUP_ROLLBACK_EVENTS: &[Event] = &[
+    RestartFromCopy,
+    Brief(Peer::Gateway),
+    Uplink(Order::Burn),
+    Uplink(Order::EarlyReplacement),
+    Uplink(Order::LateReplacement),
+    Confirm,
+    ConfirmMember(Order::EarlyReplacement),
+    ConfirmMember(Order::LateReplacement),
+    Advance,
+];
+
 fn check_model(counter: Option<u64>, prefix: &[Event], events: &[Event], max_depth: usize) {
+    let (state_count, burn_count) = explore_model(counter, prefix, events, max_depth);
+    assert!((1..state_count - 1).contains(&burn_count), "the events never decide whether the burn runs");
+}
+
+/// Applies `prefix`, then every sequence of at most `max_depth` of `events`, and then lets all remaining time pass. Returns the
+/// number of states, and of those after which the burn runs.
+fn explore_model(counter: Option<u64>, prefix: &[Event], events: &[Event], max_depth: usize) -> (usize, usize) {
     let fixture = Fixture::new();
     let mut initial = World::new(counter);
     prefix.iter().try_for_each(|event| initial.apply_event(&fixture, *event)).unwrap();
@@ -114,7 +152,7 @@ fn check_model(counter: Option<u64>, prefix: &[Event], events: &[Event], max_dep
         }
     }
     println!("{} states; the burn runs after {burn_count}", visited.len());
-    assert!((1..visited.len() - 1).contains(&burn_count), "the events never decide whether the burn runs");
+    (visited.len(), burn_count)
 }
 
 #[test]
@@ -162,6 +200,43 @@ fn check_copies_of_burn_and_cancellation_after_outage() {
 #[test]
 fn check_correction_of_clock_error_that_peers_share() {
     check_model(Some(0), ACCEPTED_BURN, SHARED_CLOCK_EVENTS, 6);
+}
+
+#[test]
+fn check_group_decisions_in_every_order() {
+    check_model(Some(0), UNSENT_BURN, DECISION_EVENTS, 7);
+}
+
+#[test]
+fn check_group_after_power_loss() {
+    check_model(Some(0), IMMINENT_BURN, GROUP_POWER_EVENTS, 5);
+}
+
+/// In the lost boot, either the burn or its replacement has run.
+#[test]
+fn check_group_after_rollback() {
+    for lost_events in [[Advance, Advance], [Uplink(Order::EarlyReplacement), Advance]] {
+        let prefix = [IMMINENT_BURN, &[CopyDisk], &lost_events, &[RestartFromCopy, Brief(Peer::Gateway)]].concat();
+        explore_model(Some(0), &prefix, GROUP_ROLLBACK_EVENTS, 5);
+    }
+    check_model(Some(0), IMMINENT_BURN, GROUP_ROLLBACK_EVENTS, 5);
+}
+
+/// The first disk says that the burn is replaced, and the second one has run it.
+#[test]
+fn check_group_after_return_of_first_disk() {
+    let second_boot = [RestartFromCopy, Brief(Peer::Gateway), Uplink(Order::Burn), Confirm, Advance, Advance];
+    let prefix = [IMMINENT_BURN, &[Uplink(Order::EarlyReplacement)], &second_boot].concat();
+    assert!(explore_model(Some(0), &prefix, GROUP_ROLLBACK_EVENTS, 4).1 > 0);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn check_longer_sequences_of_groups() {
+    let extra_events = [CopyDisk, Cancel(Signer::Owner), ConfirmMember(Order::Alternative)];
+    check_model(Some(0), IMMINENT_BURN, &[GROUP_ROLLBACK_EVENTS, &DECISION_EVENTS[3..6], &extra_events].concat(), 5);
+    check_model(None, IMMINENT_BURN, GROUP_ROLLBACK_EVENTS, 10);
+    check_model(Some(0), IMMINENT_BURN, GROUP_POWER_EVENTS, 9);
 }
 
 #[test]

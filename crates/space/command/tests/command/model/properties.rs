@@ -2,6 +2,7 @@
 //! and what the satellite has signed. Each exception is a row of "Limits" in `docs/gate.md`.
 
 use super::YEAR_MS;
+use super::groups::GroupHistory;
 use super::world::{BundleName, Order, Peer, Signer};
 use crate::{ledger::from_hours, satellite::from_minutes};
 use orbital_protocol::{MissionTime, OutcomeKind};
@@ -19,6 +20,9 @@ impl Order {
             Self::Predecessor => MissionTime::ZERO..=from_hours(12),
             Self::Burn => from_hours(110)..=from_minutes(110 * 60 + 20),
             Self::Unrelated => from_minutes(107 * 60 - 5)..=from_hours(120),
+            Self::EarlyReplacement => from_minutes(109 * 60 + 40)..=from_minutes(110 * 60 + 15),
+            Self::LateReplacement => from_minutes(110 * 60 + 25)..=from_minutes(110 * 60 + 45),
+            Self::Alternative => from_minutes(110 * 60 + 5)..=from_minutes(110 * 60 + 35),
         }
     }
 }
@@ -28,10 +32,13 @@ pub struct History {
     pub is_approver_revoked: bool,
     pub is_suspended: bool,
     pub is_rejoining_with_chain: bool,
+    pub group: GroupHistory,
     boot: BootHistory,
     executed_orders: BTreeSet<Order>,
     /// The orders with a signed terminal outcome.
     ended_orders: BTreeSet<Order>,
+    /// Those that their group has ended. The ground may never learn of that before an old disk loses it.
+    excluded_orders: BTreeSet<Order>,
     /// Some boot has had a restored disk, or no counter.
     has_had_old_disk: bool,
     /// In some boot, a hacked gateway or a recording has coincided with a faulty clock.
@@ -89,10 +96,17 @@ impl History {
             && !self.ended_orders.contains(&Order::Burn)
     }
 
+    pub fn may_confirm(&self, member: Order, now: MissionTime) -> bool {
+        !self.has_run(member) && !self.ended_orders.contains(&member) && self.group.may_confirm(member, now)
+    }
+
     pub fn record_boot(&mut self, now: MissionTime, clock_offset_ms: i64, may_be_old: bool) {
+        self.group.record_boot();
         if may_be_old {
             self.has_had_old_disk = true;
             self.is_burn_scheduled = false;
+            let lost_orders = std::mem::take(&mut self.excluded_orders);
+            self.ended_orders.retain(|order| !lost_orders.contains(order));
         }
         if may_be_old || clock_offset_ms != 0 {
             self.last_known_time = None;
@@ -147,6 +161,11 @@ impl History {
         self.is_burn_lost |= self.is_approver_revoked && !self.boot.has_second_copy;
         self.has_received_second_copy |= self.boot.has_second_copy;
         self.has_received_cancellation |= has_copy(Signer::Owner) || has_copy(Signer::Approver);
+        self.group.has_fault |= self.has_received_cancellation
+            || self.is_approver_revoked
+            || self.is_suspended
+            || clock_offset_ms != 0
+            || self.boot.has_heard_hacked_gateway;
     }
 
     /// Never a wrong run.
@@ -167,6 +186,7 @@ impl History {
         if order == Order::Burn && is_overdue && self.boot.announced_copy == Some(Signer::Approver) {
             return Err("the overdue burn ran although the gateway has announced its cancellation".into());
         }
+        self.group.check_run(order)?;
         if !order.get_window().contains(&now) {
             self.has_run_at_wrong_time = true;
             if !self.boot.may_have_false_time() && !self.boot.has_undetectable_clock_error() {
@@ -177,8 +197,12 @@ impl History {
     }
 
     pub fn check_outcome(&mut self, order: Order, kind: OutcomeKind) -> Verdict {
+        self.group.record_outcome(order, kind);
         if kind.is_terminal() {
             self.ended_orders.insert(order);
+        }
+        if matches!(kind, OutcomeKind::Replaced | OutcomeKind::NotSelected | OutcomeKind::Preempted) {
+            self.excluded_orders.insert(order);
         }
         if order == Order::Burn {
             self.boot.is_burn_held = kind == OutcomeKind::Held;
@@ -214,7 +238,7 @@ impl History {
         }
         self.last_known_time = (!self.boot.suspects_clock()).then_some(now);
         self.is_burn_scheduled |=
-            inbox.contains(&BundleName::Confirmation { boot_number }) && !self.is_approver_revoked;
+            inbox.contains(&BundleName::Confirmation { order: Order::Burn, boot_number }) && !self.is_approver_revoked;
         let window = Order::Burn.get_window();
         self.boot.knew_time_before_burn |= now < *window.start();
         let is_void = |signer| signer == Signer::Unrelated && inbox.contains(&BundleName::Cancellation(signer));
@@ -225,11 +249,13 @@ impl History {
             && (self.boot.knew_time_before_burn || has_caught_up)
             && !self.boot.may_have_frozen
             && !self.has_received_cancellation
-            && !self.is_burn_lost;
+            && !self.is_burn_lost
+            && !self.group.has_decision
+            && !(self.has_had_old_disk && self.group.has_named_unseen_rival());
         if must_have_run && !self.has_run(Order::Burn) {
             return Err(format!("the burn has not run at {now}"));
         }
-        Ok(())
+        self.group.check_idle_gate(now)
     }
 }
 

@@ -1,13 +1,14 @@
 //! The gate with its disk, counter, clock and peers, and the events that act on them.
 
 use super::MINUTE_MS;
+use super::groups::MEMBERS;
 use super::properties::{History, Verdict};
 use crate::{ledger::*, satellite::*};
 use orbital_command::courier::{Briefing, CommandList, Tag};
 use orbital_command::{ExecutionRequest, ExecutionResult, Gate, GateConfig, GateInputs, GateState, GateWrite};
 use orbital_protocol::{
-    BootId, CommandBundle, CommandClass, CommandId, CommandOrder, GovernanceAction, MissionTime, NodeId, PrincipalId,
-    RootState, RootVerifier,
+    BootId, CommandBundle, CommandClass, CommandId, CommandOrder, GovernanceAction, GroupLink, GroupMember,
+    MissionTime, NodeId, PrincipalId, RootState, RootVerifier,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -36,6 +37,10 @@ pub enum Event {
     /// Operators confirm the burn if it is held, has not run and was not cancelled.
     Confirm,
     ReplayConfirmation,
+    /// Like [`Self::Confirm`], for another member of the burn's group.
+    ConfirmMember(Order),
+    /// A selection of this member arrives, or of none. Both have one revision.
+    Select(Option<Order>),
     Brief(Peer),
     /// The satellite's clock steps to this offset in milliseconds.
     SetClock(i64),
@@ -55,6 +60,10 @@ pub enum Order {
     Burn,
     /// Untimed, and issued five minutes before the first of [`EVENT_MINUTES`].
     Unrelated,
+    /// These three are in the burn's group.
+    EarlyReplacement,
+    LateReplacement,
+    Alternative,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -93,7 +102,8 @@ pub enum BundleName {
     Command(Order),
     SecondCopy,
     Cancellation(Signer),
-    Confirmation { boot_number: u8 },
+    Confirmation { order: Order, boot_number: u8 },
+    Selection(Option<Order>),
 }
 
 /// What all states share.
@@ -113,8 +123,8 @@ impl Fixture {
         ledger.add_principal(OTHER_APPROVER, orbital_protocol::Role::Approver);
         let burn = create_order(Order::Burn);
         let mut bundles = BTreeMap::new();
-        let names = [Order::Predecessor, Order::Burn, Order::Unrelated];
-        for name in names {
+        let names = [&[Order::Predecessor, Order::Unrelated][..], &MEMBERS].concat();
+        for &name in &names {
             bundles.insert(BundleName::Command(name), ledger.finalize_order(&create_order(name)));
         }
         let [owner, approver] = BOTH_OPERATORS;
@@ -123,9 +133,24 @@ impl Fixture {
             bundles
                 .insert(BundleName::Cancellation(signer), ledger.log_order(&burn.create_cancellation([0; 16]), &[id]));
         }
-        for boot_number in 0..MAX_BOOT_COUNT {
-            let order = burn.create_confirmation([0; 16], BootId([boot_number; 16]), CommandClass::Hazardous);
-            bundles.insert(BundleName::Confirmation { boot_number }, ledger.log_order(&order, &BOTH_OPERATORS));
+        for order in MEMBERS {
+            for boot_number in 0..MAX_BOOT_COUNT {
+                let confirmation = create_order(order).create_confirmation(
+                    [0; 16],
+                    BootId([boot_number; 16]),
+                    CommandClass::Hazardous,
+                );
+                bundles.insert(
+                    BundleName::Confirmation { order, boot_number },
+                    ledger.log_order(&confirmation, &BOTH_OPERATORS),
+                );
+            }
+        }
+        for choice in [Some(Order::Alternative), None] {
+            let id = choice.map(|name| create_order(name).compute_id());
+            let order =
+                create_order(Order::LateReplacement).create_selection([0; 16], GroupMember::from_order(&burn), 3, id);
+            bundles.insert(BundleName::Selection(choice), ledger.log_order(&order, &BOTH_OPERATORS));
         }
         let second_copy = ledger.log_order(&burn, &[owner, OTHER_APPROVER]);
         bundles.insert(BundleName::SecondCopy, ledger.finalize_bundle(&second_copy));
@@ -136,7 +161,7 @@ impl Fixture {
             root,
             root_after_revocation: ledger.head.state,
             bundles,
-            orders: names.map(|name| (create_order(name).compute_id(), name)).into(),
+            orders: names.into_iter().map(|name| (create_order(name).compute_id(), name)).collect(),
             burn_tag: Tag::from_order(&burn),
         }
     }
@@ -154,6 +179,15 @@ fn create_order(name: Order) -> CommandOrder {
             predecessor: Some(create_order(Order::Predecessor).compute_id()),
             ..create_timed_burn(2, start, Some(end.get_ms_since(start)))
         },
+        Order::EarlyReplacement | Order::LateReplacement | Order::Alternative => {
+            let mut order = create_timed_burn(3, start, Some(end.get_ms_since(start)));
+            let rivals =
+                Vec::from_iter(name.list_rivals().iter().map(|rival| GroupMember::from_order(&create_order(*rival))));
+            let is_alternative = name == Order::Alternative;
+            let revision = 1 + u32::from(is_alternative);
+            order.set_group_link(GroupLink { first: Some(rivals[0]), revision, is_alternative, rivals });
+            order
+        }
     };
     order.not_after = end;
     order.extensions.issued_at = Some(order.not_before);
@@ -236,9 +270,15 @@ impl World {
                 self.history.is_rejoining_with_chain = matches!(event, Event::SuspendWithChain);
             }
             Event::Cancel(signer) => self.receive_bundle(Some(BundleName::Cancellation(signer))),
-            Event::Confirm if !self.history.may_confirm_burn() => {}
+            Event::Confirm if !self.history.may_confirm_burn() || !self.history.may_confirm(Order::Burn, self.now) => {}
+            Event::ConfirmMember(order) if !self.history.may_confirm(order, self.now) => {}
+            Event::ConfirmMember(order) => {
+                self.receive_bundle(Some(BundleName::Confirmation { order, boot_number: self.boot_number }));
+            }
+            Event::Select(choice) => self.receive_bundle(Some(BundleName::Selection(choice))),
             Event::Confirm => {
-                self.confirmation = Some(BundleName::Confirmation { boot_number: self.boot_number });
+                self.confirmation =
+                    Some(BundleName::Confirmation { order: Order::Burn, boot_number: self.boot_number });
                 self.receive_bundle(self.confirmation);
             }
             Event::ReplayConfirmation => self.receive_bundle(self.confirmation),
@@ -322,6 +362,7 @@ impl World {
         let reading = self.read_clock(self.clock_offset_ms);
         while let Some(gate) = &mut self.gate {
             self.history.record_inputs(self.clock_offset_ms, &self.inbox);
+            self.history.group.record_inputs(self.now, &self.inbox);
             gate.handle_time(reading, self.now.get_ms_since(self.boot_time));
             let has_void_copy = self.inbox.contains(&BundleName::Cancellation(Signer::Unrelated));
             let root = if self.history.is_approver_revoked { &fixture.root_after_revocation } else { &fixture.root };

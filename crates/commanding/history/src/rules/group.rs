@@ -1,0 +1,169 @@
+//! Who may replace a command, add an alternative to it, or select among alternatives.
+
+use super::{SignerContext, check_not_cancelled, check_not_finished};
+use crate::{CommandRefusal, CommandReport, GroupOrder, Permission, SignatureEffect};
+use orbital_protocol::*;
+
+impl SignerContext {
+    /// Returns the link of a new order that replaces the command of `report`, or that is an alternative to it.
+    pub fn draft_group_link(&self, report: &CommandReport, is_alternative: bool) -> Result<GroupLink, CommandRefusal> {
+        self.require_role(Role::Operator)?;
+        let (first, revision) = self.check_open_group(report)?;
+        check_not_finished(report)?;
+        let order = &report.command.order;
+        if !is_alternative && order.get_group_role() == GroupRole::Alternative && !report.has_selection() {
+            return Err(CommandRefusal::UnselectedAlternative(report.id));
+        }
+        let others = report.list_other_members().filter(|member| {
+            member.request.is_authorized && member.get_terminal_outcome().is_none_or(OutcomeKind::is_effect_unknown)
+        });
+        let rivals = Vec::from_iter([order].into_iter().chain(others.map(GroupOrder::get_order)));
+        if rivals.len() > MAX_GROUP_RIVAL_COUNT {
+            return Err(CommandRefusal::Invalid {
+                command: report.id,
+                cause: CommandError::TooManyRivals(rivals.len()),
+            });
+        }
+        let rivals = rivals.into_iter().map(GroupMember::from_order).collect();
+        Ok(GroupLink { first: Some(first), revision, is_alternative, rivals })
+    }
+
+    /// Checks a selection of the command of `report`, or with `ends_all` of no member of its group. It takes two people. Also
+    /// returns the order, whose nonce the first of them must set.
+    pub fn check_selection<'a>(
+        &self,
+        report: &'a CommandReport,
+        ends_all: bool,
+    ) -> Result<(Permission<'a>, CommandOrder), CommandRefusal> {
+        let group = report.group.as_ref().ok_or(CommandRefusal::NoGroup(report.id))?;
+        let (first, revision) = self.check_open_group(report)?;
+        let choice = (!ends_all).then_some(report.id);
+        if !ends_all {
+            check_not_finished(report)?;
+            check_not_cancelled(report)?;
+        }
+        self.check_choice(report, choice)?;
+        let members = group.list_members().filter(|member| choice.is_none_or(|choice| choice == member.get_id()));
+        let approved = members.filter(|member| member.request.is_authorized).map(GroupOrder::get_order);
+        let last = approved.max_by_key(|order| order.not_after).unwrap_or(&report.command.order);
+        let order = last.create_selection([0; 16], first, revision, choice);
+        let mut requests = group.orders.iter().map(|other| std::slice::from_ref(&other.request));
+        let request = requests.find_map(|request| self.find_approvable_request(request, order.clone()));
+        if request.is_none() {
+            self.require_role(Role::Operator)?;
+        }
+        let effect = match (request.is_some(), ends_all) {
+            (true, false) => SignatureEffect::Select,
+            (true, true) => SignatureEffect::SelectNone,
+            (false, false) => SignatureEffect::RequestSelection,
+            (false, true) => SignatureEffect::RequestSelectionOfNone,
+        };
+        Ok((Permission { effect, report, request }, order))
+    }
+
+    /// Checks the second signature on an order with a group link.
+    pub(super) fn check_group_approval(&self, report: &CommandReport) -> Result<(), CommandRefusal> {
+        let order = &report.command.order;
+        let Some(group) = report.group.as_ref().filter(|_| order.extensions.group.is_some()) else { return Ok(()) };
+        report.check_group_link(order)?;
+        check_not_started(report)?;
+        if let Some(decision) = group.find_last_decision()
+            && order.get_group_role() != GroupRole::Alternative
+            && decision.get_id() != report.id
+            && decision.revision >= order.get_group_revision()
+        {
+            return Err(CommandRefusal::Superseded { command: report.id, decision: decision.get_id() });
+        }
+        if let CommandAction::Select { choice } = order.action { self.check_choice(report, choice) } else { Ok(()) }
+    }
+
+    /// The gate cannot wait for a member that it has lost with its disk, so that must be on board again first.
+    pub(super) fn check_group_confirmation(&self, report: &CommandReport) -> Result<(), CommandRefusal> {
+        check_not_started(report)?;
+        let holds = report.outcomes.iter().filter(|outcome| outcome.kind == OutcomeKind::Held);
+        let hold_time = holds.map(|outcome| outcome.time).max().unwrap_or_default();
+        let mut members = report.list_other_members();
+        match members.find(|member| member.is_unreported_since(hold_time, self.now) && !is_held(member)) {
+            Some(member) => Err(CommandRefusal::MemberUnreported { command: report.id, member: member.get_id() }),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns the first command of the group of `report`, and the revision of its next order.
+    fn check_open_group(&self, report: &CommandReport) -> Result<(GroupMember, u32), CommandRefusal> {
+        let order = &report.command.order;
+        let registry = &self.state.registry;
+        let format = registry.get_format().require_format(FleetFormat::V4, "a replacement, alternative or selection");
+        format.map_err(|cause| CommandRefusal::Invalid { command: report.id, cause: cause.into() })?;
+        if order.action.is_control() || registry.is_recovery_order(order) {
+            return Err(CommandRefusal::NotReplaceable(report.id));
+        }
+        check_not_started(report)?;
+        let first = order.extensions.group.as_ref().and_then(|link| link.first);
+        // One operator alone must not raise the revision.
+        let approved = report.group.iter().flat_map(|group| &group.orders).filter(|other| other.request.is_authorized);
+        let revision = approved.map(|other| other.revision).fold(order.get_group_revision(), u32::max);
+        Ok((first.unwrap_or_else(|| GroupMember::from_order(order)), revision.saturating_add(1)))
+    }
+
+    /// `report` is that of any order of the group. A selection ends the other members, so no later one can name them.
+    fn check_choice(&self, report: &CommandReport, choice: Option<CommandId>) -> Result<(), CommandRefusal> {
+        let (Some(group), Some(choice)) = (&report.group, choice) else { return Ok(()) };
+        let member = group.list_members().find(|member| member.get_id() == choice);
+        let member = member.ok_or(CommandRefusal::UnknownTarget(choice))?;
+        if let Some(kind) = member.get_terminal_outcome() {
+            return Err(CommandRefusal::Finished { command: choice, kind });
+        }
+        if !member.is_open() {
+            return Err(CommandRefusal::NotApproved(choice));
+        }
+        if self.now > member.get_order().get_start_deadline() {
+            return Err(CommandRefusal::Expired(choice));
+        }
+        let ends_member = |decision: &&GroupOrder| {
+            decision.revision > member.revision
+                && decision.get_chosen_member() != Some(choice)
+                && (decision.role == GroupRole::Selection || member.role != GroupRole::Alternative)
+        };
+        match group.find_last_decision().filter(ends_member) {
+            Some(decision) => Err(CommandRefusal::Superseded { command: choice, decision: decision.get_id() }),
+            None => Ok(()),
+        }
+    }
+}
+
+impl CommandReport {
+    /// Checks that the link of `order` describes the orders of this report's group as they were logged. The gate relies on that.
+    pub fn check_group_link(&self, order: &CommandOrder) -> Result<(), CommandRefusal> {
+        let Some(link) = &order.extensions.group else { return Ok(()) };
+        let known_orders = self.list_other_members().map(|member| (member.get_id(), member.get_order()));
+        for (id, known) in known_orders.chain([(self.id, &self.command.order)]) {
+            let is_first = order.get_group_id() == Some(id);
+            let mut claims = link.first.iter().chain(&link.rivals).filter(|member| member.id == id);
+            let is_false = |claim: &GroupMember| {
+                *claim != GroupMember::from_order(known)
+                    || known.satellite != order.satellite
+                    || known.action.is_control()
+                    || (is_first && known.get_group_id().is_some())
+            };
+            if claims.any(is_false) {
+                return Err(CommandRefusal::FalseGroupLink(id));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn is_held(member: &GroupOrder) -> bool {
+    member.request.stage == crate::CommandStage::Reported(OutcomeKind::Held)
+}
+
+fn check_not_started(report: &CommandReport) -> Result<(), CommandRefusal> {
+    // A lost disk alone does not show that a command was due.
+    let may_have_run = |kind: &OutcomeKind| kind.is_start() || *kind == OutcomeKind::EffectUnknown;
+    let get_run = |member: &GroupOrder| Some((member.get_id(), member.get_terminal_outcome().filter(may_have_run)?));
+    match report.list_other_members().find_map(get_run) {
+        Some((command, kind)) => Err(CommandRefusal::Finished { command, kind }),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,162 @@
+//! The reports, statuses and signing rules of replacements, alternatives and selections.
+
+use crate::ledger::*;
+use orbital_history::*;
+use orbital_protocol::*;
+
+fn create_signer(ledger: &Ledger, principal: PrincipalId) -> SignerContext {
+    SignerContext { principal, state: ledger.head.state.clone(), now: ledger.now }
+}
+
+fn draft_link(ledger: &Ledger, rival: &CommandOrder, is_alternative: bool) -> Result<GroupLink, &'static str> {
+    let link = create_signer(ledger, OPERATOR).draft_group_link(&ledger.create_report(rival), is_alternative);
+    link.map_err(|refusal| refusal.get_reason())
+}
+
+/// Logs it at the other center.
+fn log_member(
+    ledger: &mut Ledger,
+    rival: &CommandOrder,
+    is_alternative: bool,
+    signers: &[PrincipalId],
+) -> CommandOrder {
+    let mut order = ledger.create_order(BURN_APID);
+    order.set_group_link(draft_link(ledger, rival, is_alternative).unwrap());
+    ledger.log_order(OTHER, &order, signers);
+    order
+}
+
+fn check_approval(ledger: &Ledger, order: &CommandOrder) -> Result<(), &'static str> {
+    let report = ledger.create_report(order);
+    create_signer(ledger, APPROVER).check_approval(&report, None).map(drop).map_err(|refusal| refusal.get_reason())
+}
+
+fn draft_selection(
+    ledger: &Ledger,
+    principal: PrincipalId,
+    member: &CommandOrder,
+    ends_all: bool,
+) -> Result<(SignatureEffect, CommandOrder), &'static str> {
+    let report = ledger.create_report(member);
+    let result = create_signer(ledger, principal).check_selection(&report, ends_all);
+    result.map(|(permission, order)| (permission.effect, order)).map_err(|refusal| refusal.get_reason())
+}
+
+#[test]
+fn show_approved_replacement_and_start_as_obstacles() {
+    let mut ledger = Ledger::new();
+    let original = ledger.log_burn(HOME);
+    let [first, second] = [(); 2].map(|()| log_member(&mut ledger, &original, false, &[OPERATOR]));
+    assert_eq!(ledger.find_obstacle(&original, ledger.now), None);
+    assert_eq!([check_approval(&ledger, &first), check_approval(&ledger, &second)], [Ok(()); 2]);
+    ledger.log_order(OTHER, &first, &[OPERATOR, APPROVER]);
+    assert_eq!(ledger.find_obstacle(&original, ledger.now), Some(Obstacle::DecisionPending(first.compute_id())));
+    assert_eq!(check_approval(&ledger, &second), Err("superseded"));
+    let link = draft_link(&ledger, &original, false).unwrap();
+    assert_eq!((link.revision, link.rivals), (2, [&original, &first].map(GroupMember::from_order).to_vec()));
+    ledger.log_outcome(&original, OutcomeKind::Executed);
+    assert_eq!(ledger.find_obstacle(&first, ledger.now), Some(Obstacle::Preempted(original.compute_id())));
+    assert_eq!(draft_link(&ledger, &first, false), Err("too-late"));
+}
+
+#[test]
+fn refuse_approval_of_link_that_misstates_its_rival() {
+    let mut ledger = Ledger::new();
+    let original = ledger.log_burn(HOME);
+    let mut link = draft_link(&ledger, &original, false).unwrap();
+    link.rivals[0].runnable_from = MissionTime::MAX;
+    let mut order = ledger.create_order(BURN_APID);
+    order.set_group_link(link);
+    ledger.log_order(HOME, &order, &[OPERATOR]);
+    assert_eq!(check_approval(&ledger, &order), Err("invalid"));
+}
+
+#[test]
+fn refuse_replacement_before_format_4() {
+    let mut ledger = Ledger::new();
+    let original = ledger.log_burn(HOME);
+    let replacement = log_member(&mut ledger, &original, false, &[OPERATOR]);
+    let mut signer = create_signer(&ledger, OPERATOR);
+    let mut registry = Registry::clone(&signer.state.registry);
+    registry.extensions.format = FleetFormat::V3;
+    let error = SignedCommand::create_unsigned(replacement).check_limits(&registry).unwrap_err();
+    signer.state.registry = Hashed::new(registry);
+    let refusal = signer.draft_group_link(&ledger.create_report(&original), false).unwrap_err();
+    assert!([error.to_string(), refusal.to_string()].iter().all(|text| text.contains("needs format 4")));
+}
+
+#[test]
+fn deny_run_of_alternative_only_until_two_people_select_it() {
+    let mut ledger = Ledger::new();
+    let default = ledger.log_burn(HOME);
+    let unapproved = log_member(&mut ledger, &default, true, &[OPERATOR]);
+    let [first, second] = [(); 2].map(|()| log_member(&mut ledger, &default, true, &[OPERATOR, APPROVER]));
+    ledger.log_outcome(&first, OutcomeKind::Accepted);
+    assert_eq!(draft_selection(&ledger, OPERATOR, &unapproved, false), Err("not-approved"));
+    let (effect, selection) = draft_selection(&ledger, OPERATOR, &first, false).unwrap();
+    ledger.log_order(HOME, &selection, &[OPERATOR]);
+    let mut report = ledger.create_report(&first);
+    let status = ledger.derive_status(&report, ledger.now);
+    assert_eq!(
+        (effect, status.awaited, status.may_have_run),
+        (SignatureEffect::RequestSelection, Some(AwaitedEvent::Selection), false)
+    );
+    report.set_unread_centers(&[HOME.center]);
+    assert!(ledger.derive_status(&report, ledger.now).may_have_run);
+
+    assert_eq!(draft_selection(&ledger, APPROVER, &first, false).unwrap().0, SignatureEffect::Select);
+    ledger.log_order(HOME, &selection, &[OPERATOR, APPROVER]);
+    assert!(ledger.derive_status(&ledger.create_report(&first), ledger.now).may_have_run);
+    assert_eq!(ledger.find_obstacle(&second, ledger.now), Some(Obstacle::DecisionPending(selection.compute_id())));
+    assert_eq!(draft_selection(&ledger, OPERATOR, &second, false), Err("superseded"));
+    assert!(
+        draft_selection(&ledger, OPERATOR, &second, true).unwrap().1.get_group_revision()
+            > selection.get_group_revision()
+    );
+}
+
+#[test]
+fn confirm_held_original_only_once_target_has_reported_its_replacement() {
+    let mut ledger = Ledger::new();
+    let original = ledger.log_burn(HOME);
+    let replacement = log_member(&mut ledger, &original, false, &[OPERATOR, APPROVER]);
+    ledger.finalize_logs();
+    ledger.log_outcome(&original, OutcomeKind::Held);
+    let check_confirmation = |ledger: &Ledger| {
+        let report = ledger.create_report(&original);
+        create_signer(ledger, OPERATOR).check_confirmation(&report).map(drop).map_err(|refusal| refusal.get_reason())
+    };
+    assert_eq!(check_confirmation(&ledger), Err("member-unreported"));
+    ledger.log_outcome(&replacement, OutcomeKind::Held);
+    assert_eq!(check_confirmation(&ledger), Ok(()));
+    ledger.log_outcome(&replacement, OutcomeKind::EffectUnknown);
+    assert_eq!(check_confirmation(&ledger), Err("too-late"));
+}
+
+#[test]
+fn refuse_confirmation_if_replaced_original_was_confirmed_on_another_disk() {
+    for is_confirmed in [false, true] {
+        let mut ledger = Ledger::new();
+        let original = ledger.log_burn(HOME);
+        let replacement = log_member(&mut ledger, &original, false, &[OPERATOR, APPROVER]);
+        ledger.finalize_logs();
+        ledger.log_outcome(&original, OutcomeKind::Replaced);
+        if is_confirmed {
+            let confirmation = original.create_confirmation([0; 16], BootId([1; 16]), CommandClass::Hazardous);
+            ledger.log_order(HOME, &confirmation, &[OPERATOR, APPROVER]);
+        }
+        ledger.log_outcome(&replacement, OutcomeKind::Held);
+        let report = ledger.create_report(&replacement);
+        let refusal = create_signer(&ledger, OPERATOR).check_confirmation(&report).err();
+        assert_eq!(refusal.map(|refusal| refusal.get_reason()), is_confirmed.then_some("member-unreported"));
+    }
+}
+
+#[test]
+fn update_reports_of_all_members_after_entry_of_one() {
+    let mut ledger = Ledger::new();
+    let default = ledger.log_burn(HOME);
+    let [first, second] = [(); 2].map(|()| log_member(&mut ledger, &default, true, &[OPERATOR, APPROVER]));
+    ledger.log_outcome(&second, OutcomeKind::Executed);
+    assert_eq!(ledger.find_obstacle(&first, ledger.now), Some(Obstacle::Preempted(second.compute_id())));
+}
