@@ -99,6 +99,7 @@ were not measured with it.
 | | [durable-submission](durable-submission.md) | Keeping digests until they are root-final, and showing every branch |
 | | [mission-control-gate](mission-control-gate.md) | Giving bare CCSDS packets an author and a target |
 | | [mission-gate-order](mission-gate-order.md) | A port's commands run in the order sent |
+| | [yamcs-history](yamcs-history.md) | An order needs both a packet and its entry in Yamcs's command history |
 | | [unaltered-input](unaltered-input.md) | Stated layouts instead of guessed ones, and packet boundaries in a TCP stream |
 | | [python-binding](python-binding.md) | One verifier for Rust and Python |
 | | [server-freshness](server-freshness.md) | The HTTP server confirms its state before it answers |

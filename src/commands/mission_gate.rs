@@ -135,7 +135,7 @@ fn format_event(event: &GateEvent) -> String {
         GateEvent::ConnectionLost { peer, reason } => format!("LOST: the connection with {peer}: {reason}"),
         GateEvent::QueueUnclaimed { path, center, command_count, entry_count } => format!(
             "WARNING: another gate has left {command_count} telecommands and {entry_count} digests and events without a \
-             receipt in {path}; any gate for center {center} resumes it"
+             receipt in {path}; a gate for center {center} resumes it, with the same [yamcs] instance if the path names one"
         ),
         GateEvent::QueueRecovered { command_count, entry_count, has_crashed, is_damaged } => format!(
             "RECOVERED: {command_count} telecommands, which must not be sent again, and {entry_count} digests and events{}{}",

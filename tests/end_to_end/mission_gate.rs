@@ -291,3 +291,24 @@ fn execute_burn_from_yamcs_after_approval() {
     }
     events.iter().for_each(|event| assert_executed(&mut testbed, event));
 }
+
+/// Needs what [`execute_burn_from_yamcs_after_approval`] needs.
+#[test]
+#[ignore = "needs Java and ORBITAL_YAMCS_PYTHON"]
+fn complete_each_command_once_in_yamcs_history_across_restarts() {
+    let python = std::env::var_os("ORBITAL_YAMCS_PYTHON").unwrap();
+    let _lock = lock_machine();
+    let mut testbed = start_testbed(&create_scenario(&[], ""));
+    wait_for_satellite_starts(&mut testbed);
+    let mut reservation = orbital_cluster::PortReservation::default();
+    let output = Command::new(python)
+        .arg("-B")
+        .arg(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/end_to_end/yamcs/follow_history.py"))
+        .arg(env!("CARGO_BIN_EXE_orbital"))
+        .args([GATE_PRINCIPAL, APPROVER].map(|principal| testbed.get_cluster().get_profile_path(principal)))
+        .args([(); 5].map(|()| reservation.allocate_port().unwrap().to_string()))
+        .output()
+        .unwrap();
+    let [stdout, stderr] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+    assert!(output.status.success(), "{stdout}{stderr}");
+}

@@ -52,6 +52,7 @@ pub const TARGETS: &[Target] = &[
         drop(String::from_utf8_lossy(bytes).parse::<orbital_protocol::AccessToken>())
     }),
     define_target("key-file", |bytes| drop(orbital_signer::KeyFile::parse_text(&String::from_utf8_lossy(bytes)))),
+    define_target("yamcs-history", orbital_mission_gate::parse_yamcs_input),
     define_target("cancellation", check_cancellation),
     // The ground network.
     define_borsh_target::<orbital_net::ledger::ClientMessage>("client-message"),

@@ -12,6 +12,8 @@ const LOG: LogId = TestFleet::LOG;
 pub(crate) const LOGGED_DIGEST: Hash = Hash([0; 32]);
 const PLAN_TEXT: &str = "@ +5\na contact +0 +480 1001 1 2000\na contact +0 +480 1 1001 2000\n";
 const HDTN_TEXT: &str = r#"{"contacts":[{"source":1,"dest":2,"startTime":0,"endTime":9,"rateBitsPerSec":8}]}"#;
+const YAMCS_TEXT: &str = r#"{"commands":[{"id":"1-a-0","commandName":"/a/b","generationTime":"2031-05-04T12:00:00Z","attr":[
+    {"name":"comment","value":{"stringValue":"é execute_at=+2h"}},{"name":"binary","value":{"binaryValue":"EBDAAAAAAQ=="}}]}]}"#;
 
 pub(crate) static SAMPLES: LazyLock<Samples> = LazyLock::new(Samples::create);
 
@@ -68,6 +70,7 @@ impl Samples {
             vec![0; 64],
             PLAN_TEXT.into(),
             HDTN_TEXT.into(),
+            YAMCS_TEXT.into(),
             create_plan().encode(),
             codec::encode(&self.cancellation),
             create_telecommand_packet(BURN_APID, &[1; 8]).expect("the packet is valid"),

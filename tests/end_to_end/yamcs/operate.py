@@ -60,14 +60,21 @@ def operate_satellite(ports: dict[str, int]) -> dict[str, str]:
     return packets | {"telemetry_hex": TELEMETRY_PACKET.hex()}
 
 
+def write_configuration(directory: Path, ports: dict[str, int]) -> None:
+    (directory / "etc").mkdir()
+    for template in (Path(__file__).parent / "etc").iterdir():
+        (directory / "etc" / template.name).write_text(string.Template(template.read_text()).substitute(ports))
+
+
+def start_yamcs(directory: Path) -> subprocess.Popen[bytes]:
+    command = ["java", "-XX:TieredStopAtLevel=1", "-cp", f"{LIB_DIR}/*", "org.yamcs.YamcsServer", "--etc-dir"]
+    return subprocess.Popen([*command, str(directory / "etc")], cwd=directory, stdout=sys.stderr)
+
+
 def run_yamcs(ports: dict[str, int]) -> dict[str, str]:
     with tempfile.TemporaryDirectory() as directory:
-        config_directory = Path(directory) / "etc"
-        config_directory.mkdir()
-        for template in (Path(__file__).parent / "etc").iterdir():
-            (config_directory / template.name).write_text(string.Template(template.read_text()).substitute(ports))
-        command = ["java", "-cp", f"{LIB_DIR}/*", "org.yamcs.YamcsServer", "--etc-dir", str(config_directory)]
-        with subprocess.Popen(command, cwd=directory, stdout=sys.stderr) as server:
+        write_configuration(Path(directory), ports)
+        with start_yamcs(Path(directory)) as server:
             try:
                 return operate_satellite(ports)
             finally:

@@ -1,6 +1,7 @@
 //! `gate.toml`.
 
 use crate::multicast::is_source_specific_v6;
+use crate::yamcs::{YamcsConfig, check_command_prefixes};
 use orbital_config::{ConfigFile, FormatVersion};
 use orbital_protocol::NodeId;
 use serde::{Deserialize, Deserializer, Serialize, de::Error};
@@ -22,6 +23,9 @@ pub struct GateConfig {
     /// `journal/bug-command-port-has-no-sender.md`.
     #[serde(default)]
     pub sign_hazardous_commands: bool,
+    /// The server whose command history the ports with [`CommandPort::yamcs_commands`] read and write.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub yamcs: Option<YamcsConfig>,
     #[serde(default, rename = "command")]
     pub command_ports: Vec<CommandPort>,
     #[serde(default, rename = "telemetry")]
@@ -61,6 +65,10 @@ pub struct CommandPort {
     /// The validity window of each command, in mission seconds from its arrival.
     #[serde(default = "get_default_validity_s")]
     pub valid_for_s: u32,
+    /// The qualified names of the commands, or of their space systems, that Yamcs sends to this port. The port then takes
+    /// no other packet.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub yamcs_commands: Vec<String>,
     /// The longest pause inside a packet over TCP, in wall time. Default: 500.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub packet_timeout_ms: Option<NonZeroU32>,
@@ -160,13 +168,15 @@ fn check_input(input: Endpoint, allowed_hosts: &[IpAddr]) -> Result<(), String> 
 
 impl ConfigFile for GateConfig {
     fn get_paths(&mut self) -> Vec<&mut PathBuf> {
-        Vec::new()
+        self.yamcs.iter_mut().filter_map(|yamcs| yamcs.credentials.as_mut()).collect()
     }
 
     fn validate_fields(&self) -> Result<(), String> {
         if self.command_ports.is_empty() && self.telemetry_ports.is_empty() {
             return Err("the file has no [[command]] and no [[telemetry]] table".to_owned());
         }
+        self.yamcs.as_ref().map_or(Ok(()), YamcsConfig::validate_fields)?;
+        check_command_prefixes(&self.command_ports, self.yamcs.is_some())?;
         for port in &self.command_ports {
             if matches!(port.input, Endpoint::Udp(address) if !is_unicast(address.ip())) {
                 return Err(format!(

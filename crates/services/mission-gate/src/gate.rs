@@ -13,6 +13,7 @@ use crate::queue_selection::open_unlocked_queue;
 use crate::salvage::salvage_unsynced_input;
 use crate::sequence::{SequenceFollower, SequenceMember};
 use crate::stream::{Arrival, Rejection, StreamKind};
+use crate::yamcs::{ArrivedPacket, HistoryScanner, PacketInbox, YamcsApi, report_progress};
 use crate::{CommandPort, Endpoint, GateConfig, GateEvent, TelemetryPort};
 use anyhow::{Context, anyhow, ensure};
 use bytes::Bytes;
@@ -60,6 +61,9 @@ pub struct MissionGate {
     sign_hazardous_commands: bool,
     command_ports: Vec<(CommandPort, Input, Option<SequenceMember>)>,
     telemetry_ports: Vec<(TelemetryPort, Input, Option<Forwarder>)>,
+    yamcs: Option<YamcsApi>,
+    /// When the ports were opened.
+    start_instant: Instant,
     stop: CancellationToken,
 }
 
@@ -85,6 +89,7 @@ impl MissionGate {
             Ok(Ok(_)) => check_registry(&config, client)?,
             _ => tracing::warn!(%center, "the center does not answer yet; the gate passes on and queues its input"),
         }
+        let yamcs = config.yamcs.map(YamcsApi::new).transpose()?;
         let mut command_ports = Vec::new();
         let mut telemetry_ports = Vec::new();
         for mut port in config.command_ports {
@@ -104,10 +109,12 @@ impl MissionGate {
             port.output = forwarder.as_ref().map(Forwarder::get_endpoint);
             telemetry_ports.push((port, input, forwarder));
         }
+        let start_instant = Instant::now();
         let queue_directory = data_directory.join("mission-gate");
         let mut limits = OutboxLimits::default();
         limits.max_disk_bytes = config.max_queue_bytes.map_or(limits.max_disk_bytes, NonZeroU64::get);
-        let (queue, unclaimed_queues) = open_unlocked_queue(&queue_directory, center, limits)
+        let yamcs_instance = yamcs.as_ref().map(|api| &*api.config.instance);
+        let (queue, unclaimed_queues) = open_unlocked_queue(&queue_directory, center, yamcs_instance, limits)
             .await
             .with_context(|| format!("cannot open the queue in {}", queue_directory.display()))?;
         Ok(Self {
@@ -121,6 +128,8 @@ impl MissionGate {
             sign_hazardous_commands: config.sign_hazardous_commands,
             command_ports,
             telemetry_ports,
+            yamcs,
+            start_instant,
             stop: CancellationToken::new(),
         })
     }
@@ -131,6 +140,7 @@ impl MissionGate {
             version: Default::default(),
             max_queue_bytes: self.max_queue_bytes,
             sign_hazardous_commands: self.sign_hazardous_commands,
+            yamcs: self.yamcs.as_ref().map(|api| api.config.clone()),
             command_ports: self.command_ports.iter().map(|(port, ..)| port.clone()).collect(),
             telemetry_ports: self.telemetry_ports.iter().map(|(port, ..)| port.clone()).collect(),
         }
@@ -236,8 +246,9 @@ impl MissionGate {
             self.queue.wait_until(|state| !state.has_drops()).await;
             self.queue.outbox.wait_until_acknowledged().await.map(|()| adoption_result)
         };
+        let inbox = PacketInbox::default();
         let receive_input = async {
-            let mut ports = std::pin::pin!(self.run_ports(log_event));
+            let mut ports = std::pin::pin!(self.run_ports(&inbox, log_event));
             let mut failure = std::pin::pin!(self.wait_for_failure());
             tokio::select! {
                 () = &mut ports => {}
@@ -258,21 +269,36 @@ impl MissionGate {
         let result = tokio::select! {
             Ok(adoption_result) = drain_queue => adoption_result.context("cannot finish another gate's queue"),
             result = receive_input => result,
+            never = self.follow_yamcs(&inbox, log_event) => match never {},
         };
         // An unreported crash of the previous run must still be reported by the next one.
         self.queue.update_state(|update| update.state.status.is_running = !has_recovered.get());
         result
     }
 
+    async fn follow_yamcs(&self, inbox: &PacketInbox, log_event: &dyn Fn(&GateEvent)) -> Infallible {
+        let Self { yamcs: Some(ref api), ref client, clock, ref queue, start_instant, .. } = *self else {
+            return std::future::pending().await;
+        };
+        let ports = &self.get_config().command_ports;
+        let create_command = &|packet| self.create_command(packet);
+        let scanner =
+            HistoryScanner { api, client, clock, queue, inbox, ports, start_instant, create_command, log_event };
+        tokio::select! {
+            never = scanner.follow_history() => never,
+            never = report_progress(api, client, clock, queue) => never,
+        }
+    }
+
     /// Returns after the stop, once every packet that has arrived is queued and passed on, or reported as lost.
-    async fn run_ports(&self, log_event: &dyn Fn(&GateEvent)) {
+    async fn run_ports(&self, inbox: &PacketInbox, log_event: &dyn Fn(&GateEvent)) {
         let mut monitor = LossMonitor::default();
         let describe_loss =
             |satellite, input| move |datagram_count| GateEvent::DatagramsLost { satellite, input, datagram_count };
         let ports = FuturesUnordered::new();
-        for (port, input, sequence) in &self.command_ports {
+        for (port_index, (port, input, _)) in self.command_ports.iter().enumerate() {
             monitor.add_input(input, describe_loss(port.satellite, port.input));
-            ports.push(self.receive_commands(port, input, sequence, log_event).boxed_local());
+            ports.push(self.receive_commands(port_index, inbox, log_event).boxed_local());
         }
         for (port, input, forwarder) in &self.telemetry_ports {
             let satellite = port.satellite;
@@ -311,18 +337,25 @@ impl MissionGate {
         let _unwritten_packets_are_counted = timeout(DRAIN_TIMEOUT, consumers).await;
     }
 
-    /// A malformed datagram is logged as a command too. No routine rule matches it, so it is held as hazardous.
-    ///
     /// Each order gets a random nonce. Packets repeat byte for byte after a restart of mission control, so equal bytes
     /// do not mean a duplicate.
-    async fn receive_commands(
-        &self,
-        port: &CommandPort,
-        input: &Input,
-        sequence: &Option<SequenceMember>,
-        log_event: &dyn Fn(&GateEvent),
-    ) {
-        let client = &self.client;
+    fn create_command(&self, ArrivedPacket { port_index, bytes, source, time }: ArrivedPacket) -> QueuedCommand {
+        let (port, _, sequence) = &self.command_ports[port_index];
+        let not_after = time + Duration::from_secs(port.valid_for_s.into());
+        let options = OrderOptions { not_before: time, not_after, execute_at: None, predecessor: None };
+        let mut order =
+            self.client.create_order(port.satellite, CommandAction::Packet { bytes: bytes.into() }, options);
+        order.extensions.issued_at = Some(time);
+        let registry = &self.client.get_session().get_head().state.registry;
+        let is_routine_only = !order.needs_two_signers(registry) && !self.sign_hazardous_commands;
+        order.set_routine_only(is_routine_only, registry.get_format());
+        let log = LogId { center: self.center, epoch: UNSUBMITTED_EPOCH };
+        QueuedCommand { order, source, log, is_classified: true, sequence: sequence.clone(), yamcs_key: None }
+    }
+
+    /// A malformed datagram is logged as a command too. No routine rule matches it, so it is held as hazardous.
+    async fn receive_commands(&self, port_index: usize, inbox: &PacketInbox, log_event: &dyn Fn(&GateEvent)) {
+        let (port, input, _) = &self.command_ports[port_index];
         let read_deadline = sleep_after_stop(&self.stop, READ_TIMEOUT_AFTER_STOP).shared();
         let queue_command = async |arrival, source| {
             let bytes = match arrival {
@@ -331,8 +364,7 @@ impl MissionGate {
                     return log_event(&describe_rejection(port.satellite, source, &bytes, cause));
                 }
             };
-            let not_before = self.clock.get_time();
-            let not_after = not_before + Duration::from_secs(port.valid_for_s.into());
+            let packet = ArrivedPacket { port_index, bytes, source, time: self.clock.get_time() };
             // Only TCP can make the sender wait. A datagram that waited would get a later validity window.
             if matches!(input, Input::Tcp(_)) {
                 tokio::select! {
@@ -340,15 +372,12 @@ impl MissionGate {
                     () = read_deadline.clone() => {}
                 }
             }
-            let options = OrderOptions { not_before, not_after, execute_at: None, predecessor: None };
-            let mut order = client.create_order(port.satellite, CommandAction::Packet { bytes: bytes.into() }, options);
-            order.extensions.issued_at = Some(not_before);
-            let registry = &client.get_session().get_head().state.registry;
-            let is_routine_only = !order.needs_two_signers(registry) && !self.sign_hazardous_commands;
-            order.set_routine_only(is_routine_only, registry.get_format());
-            let log = LogId { center: self.center, epoch: UNSUBMITTED_EPOCH };
-            let command = QueuedCommand { order, source, log, is_classified: true, sequence: sequence.clone() };
-            self.queue.update_state(|update| update.push_command(command));
+            if port.yamcs_commands.is_empty() {
+                let command = self.create_command(packet);
+                self.queue.update_state(|update| update.push_command(command));
+            } else if !inbox.push_packet(packet) {
+                self.queue.update_state(|update| update.state.status.dropped_command_count += 1);
+            }
         };
         let packet_timeout = select_timeout(port.packet_timeout_ms, COMMAND_PACKET_TIMEOUT_MS);
         input.receive_packets(StreamKind::Commands, packet_timeout, queue_command, &self.stop, log_event).await;

@@ -8,6 +8,7 @@ use crate::command_finality::LoggedCommand;
 use crate::failures::FailureCounter;
 use crate::pending_table::PendingHazardTable;
 use crate::queue::{Queue, QueuedCommand, UNSUBMITTED_EPOCH};
+use crate::yamcs::RecordState;
 use futures::future::join_all;
 use orbital_client::{
     Client, ClientError, CommandStage, DurableSubmitter, EntryLocation, OutboxError, Refusal, SubmissionRoute,
@@ -241,6 +242,8 @@ impl CommandIssuer<'_> {
                 let mut displaced = None;
                 self.queue.update_state(|update| {
                     update.remove_command(number);
+                    let (center, not_after) = (location.log.center, command.order.not_after);
+                    update.set_yamcs_state(command.yamcs_key, RecordState::Logged { center, id, not_after });
                     update.push_open_command(command);
                     displaced =
                         update.push_logged_command(LoggedCommand { id, satellite, packet_digest, location, leaf_hash });
@@ -251,9 +254,12 @@ impl CommandIssuer<'_> {
                 }
             }
             Err(reason) => {
+                let failure =
+                    RecordState::Failed { reason: format!("Command {}: {reason}.", command.order.compute_id()) };
                 let event = command.describe_failure(reason);
                 let change = self.queue.update_state(|update| {
                     update.remove_command(number);
+                    update.set_yamcs_state(command.yamcs_key, failure);
                     if update.outbox.append_entry(event.create_entry()).is_err() {
                         update.state.status.dropped_command_count += 1;
                     }
@@ -341,6 +347,7 @@ mod tests {
             log: LogId { center: NodeId::FIRST_CENTER, epoch: 0 },
             is_classified: true,
             sequence: None,
+            yamcs_key: None,
         }
     }
 

@@ -31,7 +31,9 @@ mod stream;
 mod tcp_progress;
 mod udp;
 mod udp_output;
+mod yamcs;
 
 pub use config::{CommandPort, Endpoint, GateConfig, TelemetryPort};
 pub use event::GateEvent;
 pub use gate::MissionGate;
+pub use yamcs::{YamcsConfig, parse_yamcs_input};

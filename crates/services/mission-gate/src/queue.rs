@@ -4,6 +4,7 @@
 use crate::GateEvent;
 use crate::command_finality::LoggedCommand;
 use crate::sequence::SequenceMember;
+use crate::yamcs::{FIRST_YAMCS_KEY, YamcsState};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_client::{
     ChangeNumber, Client, DurableOptions, DurableSubmitter, Outbox, OutboxContents, OutboxError, OutboxLimits,
@@ -20,10 +21,12 @@ const FORMAT_VERSION: u8 = 2;
 const CLASSIFIED_FORMAT_VERSION: u8 = 3;
 /// That of a command with [`QueuedCommand::sequence`], which follows the other fields.
 const ORDERED_FORMAT_VERSION: u8 = 4;
+/// That of a command with [`QueuedCommand::yamcs_key`], which follows the optional `sequence`.
+const YAMCS_FORMAT_VERSION: u8 = 5;
 const MAX_COMMAND_COUNT: usize = 1024;
 const MAX_LOGGED_COMMAND_COUNT: usize = 16_384;
 const MAX_OPEN_COMMAND_COUNT: usize = 16_384;
-/// The metadata keys between this one and `FIRST_OPEN_KEY` are the numbers of queued commands.
+/// The metadata keys between this one and `FIRST_YAMCS_KEY` are the numbers of queued commands.
 const STATUS_KEY: u64 = 0;
 const FIRST_OPEN_KEY: u64 = 1 << 62;
 const FIRST_LOGGED_KEY: u64 = 1 << 63;
@@ -44,11 +47,17 @@ pub(crate) struct QueuedCommand {
     /// Absent for an unordered port.
     #[borsh(skip)]
     pub sequence: Option<SequenceMember>,
+    /// The key of its record in [`QueueState::yamcs`].
+    #[borsh(skip)]
+    pub yamcs_key: Option<u64>,
 }
 
 impl QueuedCommand {
     fn encode_record(&self) -> Vec<u8> {
         match &self.sequence {
+            member if self.yamcs_key.is_some() => {
+                codec::encode_versioned(YAMCS_FORMAT_VERSION, &(self, member, self.yamcs_key))
+            }
             Some(member) => codec::encode_versioned(ORDERED_FORMAT_VERSION, &(self, member)),
             None if self.is_classified => codec::encode_versioned(CLASSIFIED_FORMAT_VERSION, self),
             None => codec::encode_versioned(FORMAT_VERSION, self),
@@ -58,6 +67,10 @@ impl QueuedCommand {
     fn decode_record(bytes: &[u8]) -> Result<Self, codec::DecodeError> {
         let (command, sequence) = match bytes.first() {
             Some(&FORMAT_VERSION) => return codec::decode_versioned(FORMAT_VERSION, bytes),
+            Some(&YAMCS_FORMAT_VERSION) => {
+                let (command, sequence, yamcs_key) = codec::decode_versioned(YAMCS_FORMAT_VERSION, bytes)?;
+                (Self { yamcs_key, ..command }, sequence)
+            }
             Some(&CLASSIFIED_FORMAT_VERSION) => (codec::decode_versioned(CLASSIFIED_FORMAT_VERSION, bytes)?, None),
             _ => codec::decode_versioned(ORDERED_FORMAT_VERSION, bytes)
                 .map(|(command, member)| (command, Some(member)))?,
@@ -108,6 +121,7 @@ pub(crate) struct QueueState {
     pub open_commands: BTreeMap<u64, QueuedCommand>,
     /// The commands that await root finality, by metadata key.
     pub logged_commands: BTreeMap<u64, LoggedCommand>,
+    pub yamcs: YamcsState,
     pub status: QueueStatus,
     /// Set when no further packet will arrive.
     pub is_closed: bool,
@@ -259,10 +273,14 @@ impl Queue {
                 state.logged_commands.insert(key, codec::decode_versioned(FORMAT_VERSION, &bytes)?);
             } else if key >= FIRST_OPEN_KEY {
                 state.open_commands.insert(key, QueuedCommand::decode_record(&bytes)?);
+            } else if key >= FIRST_YAMCS_KEY {
+                state.yamcs.load_metadata(key, &bytes)?;
             } else {
                 state.commands.insert(key, QueuedCommand::decode_record(&bytes)?);
             }
         }
+        let commands = state.commands.values().chain(state.open_commands.values());
+        commands.filter_map(|command| command.yamcs_key).for_each(|key| state.yamcs.reserve_key(key));
         Ok(Self { is_damaged: outbox.is_damaged(), outbox: Arc::new(outbox), state: watch::Sender::new(state) })
     }
 
@@ -285,6 +303,7 @@ impl Queue {
         self.describe_recovery().is_some()
             || self.outbox.get_status().acknowledged_count > 0
             || self.read_state(|state| !state.logged_commands.is_empty() || !state.open_commands.is_empty())
+            || self.read_state(|state| state.yamcs.has_unreported_result())
     }
 
     /// Describes what the previous run left to log or to report, if anything. Call it before the first change.

@@ -9,7 +9,14 @@ use orbital_storage::Directory;
 use std::collections::BTreeMap;
 use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
+
+/// In the name of the one queue of a center and a Yamcs instance. Only it knows which entries of the history have orders, so no
+/// other gate may hold it.
+const YAMCS_INFIX: &str = "-yamcs-";
+/// How long a gate waits for that queue, which its predecessor holds for up to 25 s of its stop.
+const YAMCS_QUEUE_TIMEOUT: Duration = Duration::from_secs(30);
+const LOCK_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// A queue that no running gate holds.
 struct UnfinishedQueue {
@@ -23,10 +30,12 @@ struct UnfinishedQueue {
 }
 
 /// Opens a queue of `center` below `parent` that no other gate has locked, and prefers one with packets that have no
-/// receipt. Also returns an event for each unfinished queue of another center.
+/// receipt. Also returns an event for each unfinished queue that this gate does not resume. With `yamcs_instance`, it opens
+/// that instance's queue.
 pub(crate) async fn open_unlocked_queue(
     parent: &Path,
     center: NodeId,
+    yamcs_instance: Option<&str>,
     limits: OutboxLimits,
 ) -> anyhow::Result<(Queue, Vec<GateEvent>)> {
     Directory::open(parent)?;
@@ -34,16 +43,23 @@ pub(crate) async fn open_unlocked_queue(
     let directory = File::open(parent)?;
     let _selection_lock = tokio::task::spawn_blocking(move || directory.lock().map(|()| directory)).await??;
     migrate_queues(parent).await?;
+    let yamcs_path = yamcs_instance.map(|name| parent.join(format!("{QUEUE_NAME_PREFIX}{center}{YAMCS_INFIX}{name}")));
+    let yamcs_queue = match yamcs_path {
+        Some(path) => Some(wait_for_queue(&path, limits).await?),
+        None => None,
+    };
     let mut unfinished = list_unfinished_queues(parent)?;
+    let is_resumed = |queue: &UnfinishedQueue| queue.center == center && !is_yamcs_queue(&queue.path);
     unfinished.sort_by_key(|queue| (queue.command_count == 0, queue.entry_count == 0, queue.recovery.is_none()));
-    let queue = match unfinished.iter().position(|queue| queue.center == center) {
-        Some(index) => {
+    let queue = match (yamcs_queue, unfinished.iter().position(is_resumed)) {
+        (Some(queue), _) => queue,
+        (None, Some(index)) => {
             let selected = unfinished.remove(index);
             let mut queue = Queue::open_directory(&selected.path, limits)?;
             queue.is_damaged |= selected.is_damaged;
             queue
         }
-        None => list_queue_paths(parent, center)
+        (None, None) => list_queue_paths(parent, center)
             .find_map(|path| open_unless_locked(&path, limits).transpose())
             .expect("the list of paths has no end")?,
     };
@@ -53,8 +69,26 @@ pub(crate) async fn open_unlocked_queue(
         command_count,
         entry_count,
     };
-    unfinished.retain(|queue| queue.center != center);
+    unfinished.retain(|queue| !is_resumed(queue));
     Ok((queue, unfinished.into_iter().map(create_event).collect()))
+}
+
+fn is_yamcs_queue(path: &Path) -> bool {
+    path.file_name().is_some_and(|name| name.to_string_lossy().contains(YAMCS_INFIX))
+}
+
+async fn wait_for_queue(path: &Path, limits: OutboxLimits) -> anyhow::Result<Queue> {
+    let deadline = tokio::time::Instant::now() + YAMCS_QUEUE_TIMEOUT;
+    loop {
+        if let Some(queue) = open_unless_locked(path, limits)? {
+            return Ok(queue);
+        }
+        anyhow::ensure!(
+            tokio::time::Instant::now() < deadline,
+            "another gate of this profile serves that Yamcs instance"
+        );
+        tokio::time::sleep(LOCK_RETRY_DELAY).await;
+    }
 }
 
 fn open_unless_locked(path: &Path, limits: OutboxLimits) -> anyhow::Result<Option<Queue>> {
@@ -113,7 +147,8 @@ impl QueueScanner {
             result => result?,
         }
         let mut queues = Vec::new();
-        for (path, _) in list_queues(&self.parent)?.into_iter().filter(|(_, center)| *center == self.center) {
+        let is_adoptable = |(path, center): &(PathBuf, NodeId)| *center == self.center && !is_yamcs_queue(path);
+        for (path, _) in list_queues(&self.parent)?.into_iter().filter(is_adoptable) {
             if self.finished_times.get(&path) == Some(&read_write_time(&get_outbox_path(&path))) {
                 continue;
             }
@@ -146,7 +181,7 @@ mod tests {
     use std::time::Duration;
 
     async fn open_queue(parent: &Path, center: u16) -> (Queue, Vec<GateEvent>) {
-        open_unlocked_queue(parent, NodeId(center), OutboxLimits::default()).await.unwrap()
+        open_unlocked_queue(parent, NodeId(center), None, OutboxLimits::default()).await.unwrap()
     }
 
     fn create_unfinished_queues(parent: &Path, queue_count: usize) {

@@ -6,6 +6,7 @@
 
 use crate::GateEvent;
 use crate::queue::{Queue, QueuedCommand, UNSUBMITTED_EPOCH};
+use crate::yamcs::RecordState;
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
@@ -126,7 +127,10 @@ impl SequenceFollower<'_> {
             whole_chain.iter().for_each(|(key, _)| update.remove_open_command(*key));
             for repetition in repetitions.into_iter().chain(joined) {
                 match repetition {
-                    Repetition::Due(command) => update.append_command(self.create_replacement(command)),
+                    Repetition::Due(command) => {
+                        update.set_yamcs_state(command.yamcs_key, RecordState::Queued);
+                        update.append_command(self.create_replacement(command));
+                    }
                     Repetition::Obsolete => {}
                     Repetition::Unknown(command) => failures.push(command.describe_failure(
                         "its predecessor has not succeeded, so it never runs, and no center has its entry".into(),
@@ -139,7 +143,7 @@ impl SequenceFollower<'_> {
     }
 
     async fn check_repetition<'a>(&self, command: &'a QueuedCommand) -> Result<Repetition<'a>, ClientError> {
-        if self.clock.get_time() > command.order.not_after {
+        if self.clock.get_time() > command.order.get_start_deadline() {
             return Ok(Repetition::Obsolete);
         }
         let report = match self.read_report(command).await {
@@ -152,12 +156,14 @@ impl SequenceFollower<'_> {
     }
 
     fn create_replacement(&self, command: &QueuedCommand) -> QueuedCommand {
-        let CommandOrder { satellite, not_before, not_after, ref action, .. } = command.order;
+        let CommandOrder { satellite, not_before, not_after, execute_at, ref action, .. } = command.order;
         let id = command.order.compute_id();
-        let options = OrderOptions { not_before, not_after, execute_at: None, predecessor: None };
+        let options = OrderOptions { not_before, not_after, execute_at, predecessor: None };
         let mut order = self.client.create_order(satellite, action.clone(), options);
         order.extensions.issued_at = Some(self.clock.get_time());
-        order.extensions.reason = Some(format!("replaces {id}, whose predecessor has not succeeded"));
+        let original_reason = command.yamcs_key.and(command.order.extensions.reason.clone());
+        let reason = original_reason.unwrap_or_else(|| format!("replaces {id}, whose predecessor has not succeeded"));
+        order.extensions.reason = Some(reason);
         order.set_routine_only(
             command.order.is_routine_only(),
             self.client.get_session().get_head().state.registry.get_format(),
