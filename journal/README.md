@@ -81,6 +81,7 @@ were not measured with it.
 | | [command-history](command-history.md) | An index that evicts nothing, and proof that a list is complete |
 | | [growth-with-age](growth-with-age.md) | Checkpointed indexes, skipping entries on three denials, and what still grows |
 | | [command-workflow](command-workflow.md) | One rule for approvals, a status that invites no second burn, and key rotations that keep burns |
+| | [transfer-frames](transfer-frames.md) | CCSDS frames without a carrier report, and the booking adapter |
 | | [link-encryption](link-encryption.md) | Nonces that survive a rollback, and peers with unknown keys |
 | | [later-versions](later-versions.md) | What a fallback image does with records that it cannot read |
 | | [uplink-copies](uplink-copies.md) | Logging an uplink whose gateway is lost |

@@ -129,7 +129,7 @@ impl Fixture {
         modem.set_read_timeout(Some(Duration::from_millis(2))).unwrap();
         let mut config = self.read_config();
         config.radio.listen = "127.0.0.1:0".parse().unwrap();
-        config.radio.modem = modem.local_addr().unwrap();
+        config.radio.modem = Some(modem.local_addr().unwrap());
         let clock = config.node.read_clock().unwrap();
         let mut gateway = self.create_gateway(clock.get_time());
         let directory = self.open_directory();
@@ -320,7 +320,7 @@ fn start_no_command_without_a_briefing_after_a_pause_in_the_flight_software() {
     let modem = UdpSocket::bind("127.0.0.1:0").unwrap();
     let mut config = fixture.read_config();
     config.radio.listen = "127.0.0.1:0".parse().unwrap();
-    config.radio.modem = modem.local_addr().unwrap();
+    config.radio.modem = Some(modem.local_addr().unwrap());
     let create_node = |now: MissionTime, setup, records| {
         let first = CommandOrder { not_before: now.add_ms(70_000), ..fixture.order.clone() };
         let second = CommandOrder { predecessor: Some(first.compute_id()), ..first.clone() };

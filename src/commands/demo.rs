@@ -17,6 +17,9 @@ pub struct Arguments {
     /// How entries become root-final: `two-phase` or `witness`, as for `cluster init`.
     #[arg(long, value_name = "MODE", default_value_t)]
     finality: FinalityMode,
+    /// Carry the ground links in CCSDS TC and TM transfer frames.
+    #[arg(long)]
+    frames: bool,
     /// Telemetry entries per second and center. Default: 625 per core, up to 20,000.
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     rate: Option<u32>,
@@ -29,7 +32,7 @@ pub struct Arguments {
 }
 
 pub fn run_command(
-    Arguments { output_directory, speed, finality, rate, console, port }: Arguments,
+    Arguments { output_directory, speed, finality, frames, rate, console, port }: Arguments,
 ) -> anyhow::Result<()> {
     orbital_config::initialize_logging();
     let console_address = console.then_some((Ipv4Addr::LOCALHOST, port).into());
@@ -37,6 +40,7 @@ pub fn run_command(
         executable: std::env::current_exe()?,
         speed,
         finality,
+        has_frames: frames,
         rate,
         output_directory,
         console_address,

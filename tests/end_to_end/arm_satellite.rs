@@ -1,7 +1,7 @@
 //! The satellite binary for 64-bit ARM Linux, under `qemu-user`, in a fleet of native processes.
 
 use super::scenarios::finish_run;
-use super::{create_scenario, lock_machine, start_testbed_with_executable};
+use super::{create_run_options, create_scenario, lock_machine, start_testbed_with_options};
 use std::os::unix::fs::PermissionsExt;
 
 /// Satellites 1 and 2 are emulated, so every quorum of 3 has a vote of one of them.
@@ -27,6 +27,7 @@ esac
     std::fs::set_permissions(&launcher, std::fs::Permissions::from_mode(0o755)).unwrap();
 
     let scenario = create_scenario(&[(100, 1001, 1), (200, 1002, 2), (300, 1001, 1)], "");
-    finish_run(start_testbed_with_executable(&scenario, launcher), &[0, 1, 2]);
+    let options = orbital_testbed::RunOptions { executable: launcher, ..create_run_options() };
+    finish_run(start_testbed_with_options(&scenario, &options), &[0, 1, 2]);
     assert_eq!(std::fs::read_to_string(starts).unwrap().lines().count(), 2);
 }

@@ -312,3 +312,54 @@ fn complete_each_command_once_in_yamcs_history_across_restarts() {
     let [stdout, stderr] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
     assert!(output.status.success(), "{stdout}{stderr}");
 }
+
+#[test]
+fn log_and_forward_packets_of_tm_frames_and_report_the_rest() {
+    use orbital_frames::tm::{TmEncoder, TmFormat};
+    let _lock = lock_machine();
+    let mut testbed = start_testbed(&create_scenario(&[], ""));
+    let consumer = UdpSocket::bind("127.0.0.1:0").unwrap();
+    consumer.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let keys = format!(
+        "output.udp = '{}', frames = {{ spacecraft_id = 9, frame_bytes = 64, virtual_channels = [0] }}",
+        consumer.local_addr().unwrap()
+    );
+    let tables = format!(
+        "telemetry = [{{ satellite = 1, input.udp = '127.0.0.1:0', {keys} }}, \
+         {{ satellite = 2, input.tcp_server = '127.0.0.1:0', {keys} }}]"
+    );
+    let gate = Gate::start_gate(&mut testbed, &tables);
+    let packets = Vec::from_iter((0..4).map(|index| create_telecommand_packet(300, &[index; 78]).unwrap()));
+    let format = TmFormat { frame_bytes: 64, has_error_control: true };
+    let [mut encoder, mut ledger_encoder] = [0, 6].map(|channel| TmEncoder::new(format, 9, channel, false));
+    // Each packet takes a frame and a half. The fourth frame has only the start of the third packet.
+    let mut frames = Vec::from_iter(packets.iter().flat_map(|packet| encoder.push_packet(packet)));
+    frames[3][20] ^= 1;
+    frames.splice(1..1, ledger_encoder.push_packet(&packets[2]));
+    let expected = [0, 1, 3].map(|index| &packets[index]);
+    let check_output = || {
+        for packet in expected {
+            let mut buffer = [0; 100];
+            let size = consumer.recv(&mut buffer).unwrap();
+            assert_eq!(buffer[..size], packet[..]);
+        }
+    };
+    let [udp_address, tcp_address] = [0, 1].map(|index| get_address(gate.config.telemetry_ports[index].input));
+    for frame in &frames {
+        UdpSocket::bind("127.0.0.1:0").unwrap().send_to(frame, udp_address).unwrap();
+    }
+    check_output();
+    // A stream that has lost its frame boundaries ends.
+    let mut stream = TcpStream::connect(tcp_address).unwrap();
+    stream.write_all(&[frames.concat(), vec![0; 8 * 64]].concat()).unwrap();
+    check_output();
+    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+    assert_eq!(stream.read(&mut [0]).unwrap(), 0);
+
+    for events in gate.wait_for_events(4).chunks(2) {
+        assert!(events[0]["reason"].as_str().unwrap().contains("CRC"), "{events:?}");
+        assert_eq!((events[1]["event"].as_str(), events[1]["byte_count"].as_u64()), (Some("input-rejected"), Some(28)));
+    }
+    let digests = [1, 2].map(|satellite| expected.map(|packet| (NodeId(satellite), Hash::compute(packet))));
+    assert_eq!(read_digests(&mut testbed, 6), digests.concat());
+}

@@ -5,6 +5,7 @@
 
 mod arm_satellite;
 mod external_ground;
+mod frames;
 mod mission_gate;
 mod planner;
 mod scenarios;
@@ -73,18 +74,22 @@ fn create_scenario(commands: &[(u64, u16, u16)], faults: &str) -> Scenario {
 }
 
 fn start_testbed(scenario: &Scenario) -> Testbed {
-    start_testbed_with_executable(scenario, env!("CARGO_BIN_EXE_orbital").into())
+    start_testbed_with_options(scenario, &create_run_options())
 }
 
-fn start_testbed_with_executable(scenario: &Scenario, executable: std::path::PathBuf) -> Testbed {
-    orbital_config::initialize_logging();
-    let options = RunOptions {
-        executable,
+fn create_run_options() -> RunOptions {
+    RunOptions {
+        executable: env!("CARGO_BIN_EXE_orbital").into(),
         speed: SPEED,
+        has_frames: false,
         workload: Some(Workload::parse_text(WORKLOAD).unwrap()),
         directory: std::env::var_os("ORBITAL_KEEP_DIRECTORY").map(Into::into),
-    };
-    let mut testbed = Testbed::start_cluster(scenario, &options).unwrap();
+    }
+}
+
+fn start_testbed_with_options(scenario: &Scenario, options: &RunOptions) -> Testbed {
+    orbital_config::initialize_logging();
+    let mut testbed = Testbed::start_cluster(scenario, options).unwrap();
     testbed.schedule_submissions();
     testbed
 }

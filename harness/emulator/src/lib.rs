@@ -4,6 +4,7 @@
 //! mission clock and is the UDP modem of every satellite and gateway process.
 
 mod channel;
+mod frame_radios;
 mod process;
 mod stations;
 

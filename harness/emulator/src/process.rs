@@ -1,8 +1,11 @@
 //! The emulator process: one UDP socket that is the modem of every node.
 
+use crate::frame_radios::{FrameRadios, is_ground_link};
 use crate::{Channel, ChannelEvent, PassRecord, Stations};
 use anyhow::Context;
-use orbital_config::{ClockConfig, ConfigFile, EmulatorConfig, MissionClock, RadioAddress, read_contact_plan};
+use orbital_config::{
+    ClockConfig, ConfigFile, EmulatorConfig, FrameConfig, MissionClock, RadioAddress, read_contact_plan,
+};
 use orbital_contact_plan::ContactPlan;
 use orbital_link::modem::{FromModem, MAX_PACKET_SIZE, ModemPacket, ToModem};
 use orbital_protocol::{MissionTime, NodeId};
@@ -36,6 +39,8 @@ pub struct Emulator {
     /// The greatest time read from the clock.
     now: MissionTime,
     socket: UdpSocket,
+    /// With these, `socket` serves only the crosslinks.
+    frame_radios: Option<(UdpSocket, FrameRadios)>,
     addresses: HashMap<NodeId, SocketAddr>,
     nodes: HashMap<SocketAddr, NodeId>,
     pass_writer: csv::Writer<File>,
@@ -45,9 +50,12 @@ pub struct Emulator {
 impl Emulator {
     /// Binds the socket and creates `passes.csv` in the data directory, which gets a row whenever a pass ends.
     pub fn open(config: &EmulatorConfig) -> anyhow::Result<Self> {
-        let socket = UdpSocket::bind(config.listen).with_context(|| format!("cannot bind {}", config.listen))?;
-        socket.set_nonblocking(true)?;
-        rustix::net::sockopt::set_socket_recv_buffer_size(&socket, SOCKET_BUFFER_SIZE)?;
+        let socket = bind_socket(config.listen)?;
+        let open_frame_radios = |frames: &FrameConfig| {
+            frames.parameters.validate_fields().map_err(anyhow::Error::msg)?;
+            let [address] = frames.radios[..] else { anyhow::bail!("frames.radios must have one address") };
+            Ok((bind_socket(address)?, FrameRadios::new(frames.parameters.clone())))
+        };
         let pass_path = config.data_directory.join(PASS_FILE_NAME);
         let pass_file = (fs::create_dir_all(&config.data_directory).and_then(|()| File::create(&pass_path)))
             .with_context(|| format!("cannot create {}", pass_path.display()))?;
@@ -63,6 +71,7 @@ impl Emulator {
             clock: MissionClock::new(ClockConfig::read_file(&config.clock)?, 0),
             now: MissionTime(0),
             socket,
+            frame_radios: config.frames.as_ref().map(open_frame_radios).transpose()?,
             addresses: HashMap::new(),
             nodes: HashMap::new(),
             pass_writer: csv::Writer::from_writer(pass_file),
@@ -94,9 +103,18 @@ impl Emulator {
         self.wait_for_input()?;
         self.now = self.now.max(self.clock.get_time());
         self.receive_packets()?;
+        self.receive_frames()?;
         while let Some(event) = self.channel.poll_event(self.now) {
             match event {
-                ChannelEvent::Carrier { node, .. } => self.send_status(node),
+                ChannelEvent::Carrier { node, peer, bytes_per_s } => {
+                    if let Some((_, radios)) = &mut self.frame_radios {
+                        radios.handle_carrier(self.now, node, peer, bytes_per_s.is_some());
+                    }
+                    self.send_status(node);
+                }
+                ChannelEvent::Datagram { sender, receiver, datagram } if self.has_frames(sender, receiver) => {
+                    self.send_frame(receiver, &datagram);
+                }
                 ChannelEvent::Datagram { sender, receiver, datagram } => {
                     self.send_packet(receiver, &FromModem::Datagram { peer: sender, datagram });
                 }
@@ -106,6 +124,8 @@ impl Emulator {
                 }
             }
         }
+        let idle_frames = self.frame_radios.as_mut().map(|(_, radios)| radios.poll_idle_frames(self.now));
+        idle_frames.into_iter().flatten().for_each(|(center, frame)| self.send_frame(center, &frame));
         if self.next_status_time <= Instant::now() {
             self.next_status_time = Instant::now() + STATUS_INTERVAL;
             self.addresses.keys().for_each(|&node| self.send_status(node));
@@ -135,10 +155,14 @@ impl Emulator {
 
     /// Uses `poll` because a socket's read timeout is rounded up to a scheduler tick, which is seconds of mission time.
     fn wait_for_input(&self) -> anyhow::Result<()> {
-        let channel_delay = self.channel.get_deadline().map(|deadline| self.clock.get_wall_delay(deadline));
+        let idle_frame_time = self.frame_radios.as_ref().and_then(|(_, radios)| radios.get_deadline());
+        let deadline = self.channel.get_deadline().into_iter().chain(idle_frame_time).min();
+        let channel_delay = deadline.map(|deadline| self.clock.get_wall_delay(deadline));
         let status_delay = self.next_status_time.saturating_duration_since(Instant::now());
         let timeout = Timespec::try_from(channel_delay.map_or(status_delay, |delay| delay.min(status_delay)))?;
-        match rustix::event::poll(&mut [PollFd::new(&self.socket, PollFlags::IN)], Some(&timeout)) {
+        let sockets = [&self.socket].into_iter().chain(self.frame_radios.iter().map(|(socket, _)| socket));
+        let mut descriptors = Vec::from_iter(sockets.map(|socket| PollFd::new(socket, PollFlags::IN)));
+        match rustix::event::poll(&mut descriptors, Some(&timeout)) {
             Ok(_) | Err(rustix::io::Errno::INTR) => Ok(()),
             Err(error) => Err(error).context("cannot poll the emulator's socket"),
         }
@@ -147,14 +171,13 @@ impl Emulator {
     fn receive_packets(&mut self) -> anyhow::Result<()> {
         let mut buffer = [0; MAX_PACKET_SIZE];
         for _ in 0..MAX_BATCH_SIZE {
-            let (size, address) = match self.socket.recv_from(&mut buffer) {
-                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
-                result => result.context("cannot receive from the emulator's socket")?,
-            };
+            let Some((size, address)) = receive_packet(&self.socket, &mut buffer)? else { break };
             match (self.nodes.get(&address), ToModem::decode_packet(&buffer[..size])) {
                 (Some(&node), Ok(ToModem::RequestStatus)) => self.send_status(node),
                 (Some(&node), Ok(ToModem::Datagram { peer, datagram })) => {
-                    self.channel.send_datagram(self.now, node, peer, datagram);
+                    if !self.has_frames(node, peer) {
+                        self.channel.send_datagram(self.now, node, peer, datagram);
+                    }
                 }
                 (Some(_), Err(error)) => tracing::debug!(%address, %error, "dropped a packet"),
                 (None, _) => tracing::debug!(%address, "dropped a packet from an address that is not in `radios`"),
@@ -163,17 +186,58 @@ impl Emulator {
         Ok(())
     }
 
+    fn receive_frames(&mut self) -> anyhow::Result<()> {
+        let Some((socket, radios)) = &self.frame_radios else { return Ok(()) };
+        let mut buffer = [0; MAX_PACKET_SIZE];
+        for _ in 0..MAX_BATCH_SIZE {
+            let Some((size, address)) = receive_packet(socket, &mut buffer)? else { break };
+            if let Some(&node) = self.nodes.get(&address) {
+                radios.send_frame(&mut self.channel, self.now, node, &buffer[..size]);
+            }
+        }
+        Ok(())
+    }
+
+    fn has_frames(&self, node: NodeId, peer: NodeId) -> bool {
+        self.frame_radios.is_some() && is_ground_link(node, peer)
+    }
+
     fn send_status(&self, node: NodeId) {
-        self.send_packet(node, &FromModem::Status { carriers: self.channel.get_carriers(node) });
+        let mut carriers = self.channel.get_carriers(node);
+        carriers.retain(|carrier| !self.has_frames(node, carrier.peer));
+        self.send_packet(node, &FromModem::Status { carriers });
+    }
+
+    fn send_frame(&self, node: NodeId, frame: &[u8]) {
+        self.frame_radios.iter().for_each(|(socket, _)| self.send_bytes(socket, node, frame));
+    }
+
+    fn send_packet(&self, node: NodeId, packet: &FromModem) {
+        self.send_bytes(&self.socket, node, &packet.encode_packet());
     }
 
     /// A failure to send is packet loss, which nodes tolerate.
-    fn send_packet(&self, node: NodeId, packet: &FromModem) {
+    fn send_bytes(&self, socket: &UdpSocket, node: NodeId, bytes: &[u8]) {
         if let Some(address) = self.addresses.get(&node)
-            && let Err(error) = self.socket.send_to(&packet.encode_packet(), address)
+            && let Err(error) = socket.send_to(bytes, address)
         {
             tracing::debug!(%address, %error, "cannot send a packet");
         }
+    }
+}
+
+fn bind_socket(address: SocketAddr) -> anyhow::Result<UdpSocket> {
+    let socket = UdpSocket::bind(address).with_context(|| format!("cannot bind {address}"))?;
+    socket.set_nonblocking(true)?;
+    rustix::net::sockopt::set_socket_recv_buffer_size(&socket, SOCKET_BUFFER_SIZE)?;
+    Ok(socket)
+}
+
+/// Returns `None` if no packet is queued.
+fn receive_packet(socket: &UdpSocket, buffer: &mut [u8]) -> anyhow::Result<Option<(usize, SocketAddr)>> {
+    match socket.recv_from(buffer) {
+        Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(None),
+        result => result.map(Some).context("cannot receive from the emulator's socket"),
     }
 }
 

@@ -113,6 +113,7 @@ fn carry_datagram_over_udp_only_in_contact_direction() {
         seed: 1,
         link: LinkConditions::default(),
         stations: None,
+        frames: None,
         radios: radios.collect(),
     };
     let mut emulator = Emulator::open(&config).unwrap();

@@ -3,6 +3,7 @@
 //! No input may cause a panic. A borsh value that decodes must encode to the same bytes, so no message has two forms.
 //! Where a verifier takes the value next, it runs too, and must accept nothing but the authentic seeds.
 
+mod frames;
 mod samples;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -70,6 +71,7 @@ pub const TARGETS: &[Target] = &[
     define_target("from-gateway", check_gateway_output),
     // Space links.
     define_target("link-frame", |bytes| _ = orbital_link::check_frame_format(bytes)),
+    define_target("transfer-frames", frames::check_frames),
     define_target("to-modem", |bytes| drop(ToModem::decode_packet(bytes))),
     define_target("from-modem", |bytes| drop(FromModem::decode_packet(bytes))),
     define_target("relay-message", |bytes| drop(orbital_relay::PassMessage::decode_message(bytes))),

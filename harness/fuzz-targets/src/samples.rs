@@ -81,6 +81,7 @@ impl Samples {
         ];
         seeds.extend(self.proofs.iter().flat_map(|proof| [codec::encode(proof), proof.to_json().into()]));
         seeds.push(codec::encode(&self.batch_proof));
+        seeds.extend(crate::frames::create_seeds());
         seeds.push(self.create_telemetry_proof().expect("writing to memory does not fail"));
         let revocation = self.fleet.sign_queued_governance(
             0,

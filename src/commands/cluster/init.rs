@@ -72,6 +72,9 @@ pub struct InitArguments {
     /// The probability that a space link loses a frame.
     #[arg(long, default_value_t = 0.0)]
     link_loss: f64,
+    /// Carry the ground links in CCSDS TC and TM transfer frames, instead of the modem format.
+    #[arg(long)]
+    frames: bool,
     #[command(flatten)]
     addresses: AddressArguments,
     /// A directory or s3://BUCKET/PREFIX for old entries, with an archive per validator below it. {center} stands for the
@@ -127,6 +130,7 @@ pub fn initialize_cluster(directory: &Path, arguments: InitArguments) -> anyhow:
     let mut options = ClusterOptions {
         actual: arguments.actual.as_deref().map(|path| loader.read_plan(path)).transpose()?,
         link: LinkConditions { delay_ms: arguments.link_delay_ms, loss: arguments.link_loss, bit_error_rate: 0.0 },
+        has_frames: arguments.frames,
         planner,
         speed,
         hosts: arguments.addresses.hosts,

@@ -46,6 +46,9 @@ struct RunArguments {
     /// Mission seconds per wall second, in cluster mode.
     #[arg(long, default_value_t = 600.0)]
     speed: f64,
+    /// Carry the ground links in CCSDS TC and TM transfer frames, in cluster mode.
+    #[arg(long, conflicts_with = "cluster")]
+    frames: bool,
     /// A workload that repeats for the whole run, in cluster mode.
     #[arg(long)]
     workload: Option<PathBuf>,
@@ -121,6 +124,7 @@ fn run_scenario(arguments: &RunArguments) -> anyhow::Result<()> {
                 "--workload needs --mode cluster; a simulated log is filled without clients"
             );
             ensure!(arguments.cluster.is_none(), "--cluster needs --mode cluster");
+            ensure!(!arguments.frames, "--frames needs --mode cluster");
             let mut options = SimulationOptions::default();
             for setting in &arguments.settings {
                 options.apply_setting(setting)?;
@@ -158,6 +162,7 @@ fn run_on_cluster(scenario: &Scenario, arguments: &RunArguments) -> anyhow::Resu
     let options = orbital_testbed::RunOptions {
         executable,
         speed: arguments.speed,
+        has_frames: arguments.frames,
         workload: arguments.workload.as_deref().map(orbital_workload::Workload::read_file).transpose()?,
         directory: arguments.directory.clone(),
     };

@@ -36,9 +36,9 @@ pub use keys::{
 };
 pub use logging::{initialize_logging, initialize_logging_with};
 pub use nodes::{
-    ArchiveConfig, ClientProfile, CounterConfig, EmulatorConfig, ForwardingConfig, GatewayAddress, GatewayConfig,
-    LinkConditions, Maintenance, MirrorConfig, NodeFiles, RadioAddress, RadioConfig, SatelliteConfig, StandInConfig,
-    StationsConfig, ValidatorAddress, ValidatorConfig,
+    ArchiveConfig, ClientProfile, CounterConfig, EmulatorConfig, ForwardingConfig, FrameConfig, GatewayAddress,
+    GatewayConfig, LinkConditions, Maintenance, MirrorConfig, NodeFiles, RadioAddress, RadioConfig, SatelliteConfig,
+    StandInConfig, StationsConfig, ValidatorAddress, ValidatorConfig,
 };
 pub use orbital_contact_plan::{UtcScale, format_duration};
 pub use planner::{BookingEndpoint, PlannerConfig, SlotConfig};

@@ -4,6 +4,7 @@
 //! address, so an entry may point at a proxy, and a missing entry removes that link.
 
 use crate::{ClockConfig, ConfigError, ConfigFile, FormatVersion, MissionClock};
+use orbital_frames::FrameParameters;
 use orbital_protocol::{Genesis, MAX_VALIDATOR_COUNT, NodeId, SecretKeys, ValidatorId};
 pub use orbital_protocol::{gateway::GatewayAddress, ledger::ValidatorAddress};
 use orbital_storage::shards::MIN_GROUP_SIZE;
@@ -61,15 +62,27 @@ impl NodeFiles {
 #[serde(deny_unknown_fields)]
 pub struct RadioConfig {
     pub listen: SocketAddr,
-    pub modem: SocketAddr,
+    /// Needed unless `frames` serves every link.
+    pub modem: Option<SocketAddr>,
     /// The modems of further antennas, at any site.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub additional_modems: Vec<SocketAddr>,
+    pub frames: Option<FrameConfig>,
+}
+
+/// A `frames` table: the ground links carry bare CCSDS transfer frames, one per UDP packet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FrameConfig {
+    /// One for each antenna of a gateway.
+    pub radios: Vec<SocketAddr>,
+    #[serde(default)]
+    pub parameters: FrameParameters,
 }
 
 impl RadioConfig {
     pub fn list_modems(&self) -> impl Iterator<Item = SocketAddr> {
-        [self.modem].into_iter().chain(self.additional_modems.iter().copied())
+        self.modem.into_iter().chain(self.additional_modems.iter().copied())
     }
 }
 
@@ -378,6 +391,8 @@ pub struct EmulatorConfig {
     pub link: LinkConditions,
     /// Without this table, the emulator takes no bookings.
     pub stations: Option<StationsConfig>,
+    /// The emulator listens at the one address of its `radios`.
+    pub frames: Option<FrameConfig>,
     pub radios: Vec<RadioAddress>,
 }
 

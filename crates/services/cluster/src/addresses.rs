@@ -30,15 +30,16 @@ impl Placement {
         for (index, &id) in ids.iter().enumerate() {
             let placement = self.placements.iter().rfind(|(selector, _)| id.matches_selector(selector));
             let host = placement.map_or(self.hosts[index % self.hosts.len()], |(_, host)| *host);
-            let port = match self.first_port {
-                None => ports.allocate_port()?,
-                Some(first_port) => u16::try_from(usize::from(first_port) + index).map_err(|_| {
-                    ClusterError::InvalidOptions(format!("first_port {first_port} leaves no port for {id}"))
-                })?,
-            };
-            addresses.insert(id, SocketAddr::new(host, port));
+            addresses.insert(id, SocketAddr::new(host, self.assign_port(index, ports)?));
         }
         Ok(Addresses(addresses))
+    }
+
+    pub(crate) fn assign_port(&self, index: usize, ports: &mut PortReservation) -> Result<u16, ClusterError> {
+        let Some(first_port) = self.first_port else { return ports.allocate_port() };
+        u16::try_from(usize::from(first_port) + index).map_err(|_| {
+            ClusterError::InvalidOptions(format!("first_port {first_port} leaves no port for process {}", index + 1))
+        })
     }
 }
 

@@ -30,6 +30,9 @@ pub(crate) struct Manifest {
     /// The location above the validators' archives.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub archive: Option<String>,
+    /// Where the emulator plays the radios of ground links that carry CCSDS transfer frames.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub frame_radio: Option<SocketAddr>,
     /// Where each process listens: TCP for validators and gateways, UDP for satellites and the emulator.
     pub processes: BTreeMap<ProcessId, SocketAddr>,
 }

@@ -44,6 +44,8 @@ pub struct ClusterOptions {
     pub planner: Option<PlannerFiles>,
     pub link: LinkConditions,
     pub link_seed: u64,
+    /// The ground links carry CCSDS transfer frames instead of the modem format.
+    pub has_frames: bool,
     /// Mission seconds per wall second. The mission starts when the cluster is created.
     pub speed: f64,
     /// Machines, to which the processes are assigned in turn. Consecutive validators get different machines.
@@ -71,6 +73,7 @@ impl ClusterOptions {
             planner: None,
             link: LinkConditions::default(),
             link_seed: 0,
+            has_frames: false,
             speed: 1.0,
             hosts: vec![Ipv4Addr::LOCALHOST.into()],
             placements: Vec::new(),
@@ -118,8 +121,15 @@ pub fn create_cluster(directory: &Path, options: &ClusterOptions) -> Result<Clus
     ids.extend(options.unregistered_satellites.iter().copied().map(ProcessId::Satellite));
     ids.extend(options.planner.iter().flat_map(|files| 1..=files.instance_count).map(ProcessId::Planner));
     let addresses = placement.assign_addresses(&ids, &mut ports)?;
-    let manifest =
-        Manifest { version: FormatVersion, port_blocks: ports.get_blocks(), archive, processes: addresses.0.clone() };
+    let frame_port = options.has_frames.then(|| placement.assign_port(ids.len(), &mut ports)).transpose()?;
+    let frame_radio = frame_port.map(|port| (addresses.0[&ProcessId::Emulator].ip(), port).into());
+    let manifest = Manifest {
+        version: FormatVersion,
+        port_blocks: ports.get_blocks(),
+        archive,
+        frame_radio,
+        processes: addresses.0.clone(),
+    };
     let cluster = Cluster { directory: directory.to_owned(), manifest, ports: Some(Arc::new(ports)) };
 
     write_text(&directory.join(GENESIS_FILE), &genesis.to_json())?;

@@ -6,8 +6,8 @@ use crate::cluster::{
 };
 use crate::{Cluster, ClusterError, ProcessId};
 use orbital_config::{
-    ConfigFile, EmulatorConfig, FormatVersion, GatewayConfig, NodeFiles, RadioConfig, SatelliteConfig, StandInConfig,
-    ValidatorConfig, write_text,
+    ConfigFile, EmulatorConfig, FormatVersion, FrameConfig, GatewayConfig, NodeFiles, RadioConfig, SatelliteConfig,
+    StandInConfig, ValidatorConfig, write_text,
 };
 use orbital_protocol::FleetFormat;
 use orbital_satellite::migration::{get_stand_in_path, read_satellite_config};
@@ -31,7 +31,9 @@ impl ProcessWriter<'_> {
         let root = Path::new("..");
         let listen = self.cluster.get_address(id)?;
         let modem = self.cluster.get_address(ProcessId::Emulator)?;
-        let radio = RadioConfig { listen, modem, additional_modems: Vec::new() };
+        let frame_radio = self.cluster.manifest.frame_radio;
+        let frames = frame_radio.map(|address| FrameConfig { radios: vec![address], parameters: Default::default() });
+        let radio = RadioConfig { listen, modem: Some(modem), additional_modems: Vec::new(), frames: frames.clone() };
         let plan = root.join(PLAN_FILE);
         let peers = Addresses(self.cluster.manifest.processes.clone()).select_peers(id, self.has_wan);
         let validators = peers.list_validators();
@@ -113,6 +115,7 @@ impl ProcessWriter<'_> {
                 seed: 0,
                 link: Default::default(),
                 stations: None,
+                frames,
                 radios: peers.list_radios(),
             }
             .write_file(&path)?,

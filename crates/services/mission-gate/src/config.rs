@@ -3,6 +3,8 @@
 use crate::multicast::is_source_specific_v6;
 use crate::yamcs::{YamcsConfig, check_command_prefixes};
 use orbital_config::{ConfigFile, FormatVersion};
+use orbital_frames::MAX_SPACECRAFT_ID;
+use orbital_frames::tm::{FRAME_BYTES_RANGE, MAX_VIRTUAL_CHANNEL};
 use orbital_protocol::NodeId;
 use serde::{Deserialize, Deserializer, Serialize, de::Error};
 use std::fmt;
@@ -93,6 +95,39 @@ pub struct TelemetryPort {
     /// `journal/unaltered-input.md`.
     #[serde(default)]
     pub zero_fill: bool,
+    /// `input` has TM transfer frames instead of bare packets.
+    pub frames: Option<TelemetryFrames>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TelemetryFrames {
+    pub spacecraft_id: u16,
+    pub frame_bytes: usize,
+    /// The channels whose packets are logged and passed on.
+    pub virtual_channels: Vec<u8>,
+    #[serde(default = "get_default_error_control")]
+    pub has_error_control: bool,
+}
+
+fn get_default_error_control() -> bool {
+    true
+}
+
+impl TelemetryFrames {
+    fn validate_fields(&self) -> Result<(), String> {
+        let Self { spacecraft_id, frame_bytes, virtual_channels, .. } = self;
+        if *spacecraft_id > MAX_SPACECRAFT_ID {
+            return Err(format!("frames.spacecraft_id is {spacecraft_id}, expected at most {MAX_SPACECRAFT_ID}"));
+        }
+        if !FRAME_BYTES_RANGE.contains(frame_bytes) {
+            return Err(format!("frames.frame_bytes is {frame_bytes}, expected {FRAME_BYTES_RANGE:?}"));
+        }
+        if virtual_channels.iter().max().is_none_or(|channel| *channel > MAX_VIRTUAL_CHANNEL) {
+            return Err(format!("frames.virtual_channels must list channels from 0 to {MAX_VIRTUAL_CHANNEL}"));
+        }
+        Ok(())
+    }
 }
 
 /// Resolves `HOST:PORT` once, to an IPv4 address if the host has one.
@@ -196,6 +231,7 @@ impl ConfigFile for GateConfig {
         for (index, port) in self.telemetry_ports.iter().enumerate() {
             check_input(port.input, &port.allowed_hosts)?;
             port.output.map_or(Ok(()), check_transport)?;
+            port.frames.as_ref().map_or(Ok(()), TelemetryFrames::validate_fields)?;
             let shares_sender = |other: &TelemetryPort| {
                 other.input == port.input && other.allowed_hosts.iter().any(|host| port.allowed_hosts.contains(host))
             };

@@ -5,7 +5,7 @@ use crate::command_finality::follow_logged_commands;
 use crate::connector::sleep_after_stop;
 use crate::drops::DropReporter;
 use crate::forwarder::Forwarder;
-use crate::input::{Input, READ_TIMEOUT_AFTER_STOP};
+use crate::input::{Framing, Input, READ_TIMEOUT_AFTER_STOP};
 use crate::issuer::CommandIssuer;
 use crate::port_losses::LossMonitor;
 use crate::queue::{Queue, QueueState, QueuedCommand, UNSUBMITTED_EPOCH};
@@ -380,7 +380,15 @@ impl MissionGate {
             }
         };
         let packet_timeout = select_timeout(port.packet_timeout_ms, COMMAND_PACKET_TIMEOUT_MS);
-        input.receive_packets(StreamKind::Commands, packet_timeout, queue_command, &self.stop, log_event).await;
+        input
+            .receive_packets(
+                Framing::Packets(StreamKind::Commands),
+                packet_timeout,
+                queue_command,
+                &self.stop,
+                log_event,
+            )
+            .await;
     }
 
     /// A malformed datagram is logged whole, and passed on whole to a UDP output.
@@ -420,7 +428,8 @@ impl MissionGate {
         };
         let packet_timeout = select_timeout(port.packet_timeout_ms, TELEMETRY_PACKET_TIMEOUT_MS);
         let kind = StreamKind::Telemetry { has_zero_fill: port.zero_fill };
-        input.receive_packets(kind, packet_timeout, handle_arrival, &self.stop, log_event).await;
+        let framing = port.frames.as_ref().map_or(Framing::Packets(kind), Framing::Frames);
+        input.receive_packets(framing, packet_timeout, handle_arrival, &self.stop, log_event).await;
     }
 
     /// Passes each packet on once its digest is synced, so that mission control sees none that a crash leaves unlogged.

@@ -1,10 +1,13 @@
 //! Sockets that yield whole packets.
 
+use crate::config::TelemetryFrames;
 use crate::connector::{Connector, IN_FLIGHT_TIMEOUT, sleep_after_stop};
+use crate::frames::FrameSplitter;
 use crate::stream::{Arrival, Rejection, StreamKind, StreamSplitter, split_whole_packets};
 use crate::udp::{MAX_DATAGRAM_SIZE, UdpInput};
 use crate::{Endpoint, GateEvent};
 use bytes::Bytes;
+use std::collections::BTreeMap;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
@@ -18,6 +21,48 @@ pub(crate) const READ_TIMEOUT_AFTER_STOP: Duration = Duration::from_secs(5);
 pub(crate) enum Input {
     Udp(UdpInput),
     Tcp(Connector),
+}
+
+/// What the bytes of an input are.
+#[derive(Clone, Copy)]
+pub(crate) enum Framing<'a> {
+    Packets(StreamKind),
+    Frames(&'a TelemetryFrames),
+}
+
+enum Splitter<'a> {
+    Packets(StreamSplitter),
+    Frames(FrameSplitter<'a>),
+}
+
+impl Splitter<'_> {
+    fn is_broken(&self) -> bool {
+        match self {
+            Self::Packets(splitter) => splitter.is_broken,
+            Self::Frames(splitter) => splitter.is_broken,
+        }
+    }
+
+    fn has_partial_input(&self) -> bool {
+        match self {
+            Self::Packets(splitter) => splitter.has_partial_packet(),
+            Self::Frames(splitter) => splitter.has_partial_frame(),
+        }
+    }
+
+    fn handle_bytes(&mut self, bytes: &[u8]) -> Vec<Arrival> {
+        match self {
+            Self::Packets(splitter) => splitter.handle_bytes(bytes),
+            Self::Frames(splitter) => splitter.handle_bytes(bytes),
+        }
+    }
+
+    fn reject_buffer(&mut self, rejection: Rejection) -> Vec<Arrival> {
+        match self {
+            Self::Packets(splitter) => Vec::from_iter(splitter.reject_buffer(rejection)),
+            Self::Frames(splitter) => splitter.reject_buffer(rejection),
+        }
+    }
 }
 
 impl Input {
@@ -41,7 +86,7 @@ impl Input {
     /// all that was sent before `stop`.
     pub async fn receive_packets<F: Future<Output = ()>>(
         &self,
-        kind: StreamKind,
+        framing: Framing<'_>,
         packet_timeout: Duration,
         handle_arrival: impl Fn(Arrival, SocketAddr) -> F,
         stop: &CancellationToken,
@@ -51,8 +96,22 @@ impl Input {
         match self {
             Self::Udp(input) => {
                 let handle_datagrams = async {
+                    // A packet can span the frames of one host, whose port may change.
+                    let mut splitters = BTreeMap::new();
                     while let Some((datagram, source)) = input.receive_datagram().await {
-                        for arrival in split_datagram(datagram) {
+                        let arrivals = match framing {
+                            Framing::Packets(_) => split_datagram(datagram),
+                            Framing::Frames(config) => {
+                                let entry = splitters.entry(source.ip());
+                                entry.or_insert_with(|| (FrameSplitter::new(config), source)).0.handle_frame(datagram)
+                            }
+                        };
+                        for arrival in arrivals {
+                            handle_arrival(arrival, source).await;
+                        }
+                    }
+                    for (mut splitter, source) in splitters.into_values() {
+                        for arrival in splitter.reject_buffer(Rejection::Disconnected) {
                             handle_arrival(arrival, source).await;
                         }
                     }
@@ -65,7 +124,7 @@ impl Input {
             }
             Self::Tcp(connector) => {
                 let serve_connection = |stream, source| {
-                    read_stream(stream, kind, packet_timeout, stop, move |arrival| handle_arrival(arrival, source))
+                    read_stream(stream, framing, packet_timeout, stop, move |arrival| handle_arrival(arrival, source))
                 };
                 connector.serve_connections(serve_connection, stop, log_event).await;
             }
@@ -82,16 +141,19 @@ fn split_datagram(datagram: Bytes) -> Vec<Arrival> {
 
 async fn read_stream<F: Future<Output = ()>>(
     mut stream: TcpStream,
-    kind: StreamKind,
+    framing: Framing<'_>,
     packet_timeout: Duration,
     stop: &CancellationToken,
     handle_arrival: impl Fn(Arrival) -> F,
 ) -> io::Result<()> {
-    let mut splitter = StreamSplitter::new(kind);
+    let mut splitter = match framing {
+        Framing::Packets(kind) => Splitter::Packets(StreamSplitter::new(kind)),
+        Framing::Frames(config) => Splitter::Frames(FrameSplitter::new(config)),
+    };
     let mut buffer = vec![0; MAX_DATAGRAM_SIZE];
     let mut result = Ok(());
     let mut read_deadline = std::pin::pin!(sleep_after_stop(stop, READ_TIMEOUT_AFTER_STOP));
-    while !splitter.is_broken {
+    while !splitter.is_broken() {
         let read_result = tokio::select! {
             biased;
             () = &mut read_deadline => Some(Err(io::Error::other(format!(
@@ -99,15 +161,15 @@ async fn read_stream<F: Future<Output = ()>>(
             )))),
             size = stream.read(&mut buffer) => Some(size),
             () = sleep_after_stop(stop, IN_FLIGHT_TIMEOUT) => Some(Ok(0)),
-            () = tokio::time::sleep(packet_timeout), if splitter.has_partial_packet() => None,
+            () = tokio::time::sleep(packet_timeout), if splitter.has_partial_input() => None,
         };
         let arrivals = match read_result {
             Some(Ok(size @ 1..)) => splitter.handle_bytes(&buffer[..size]),
             Some(end) => {
                 result = end.map(drop);
-                Vec::from_iter(splitter.reject_buffer(Rejection::Disconnected))
+                splitter.reject_buffer(Rejection::Disconnected)
             }
-            None => Vec::from_iter(splitter.reject_buffer(Rejection::Timeout)),
+            None => splitter.reject_buffer(Rejection::Timeout),
         };
         for arrival in arrivals {
             handle_arrival(arrival).await;

@@ -16,6 +16,7 @@ mod drops;
 mod event;
 mod failures;
 mod forwarder;
+mod frames;
 mod gate;
 mod input;
 mod issuer;

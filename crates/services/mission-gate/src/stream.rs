@@ -32,6 +32,10 @@ pub(crate) enum Rejection {
     Unaligned,
     #[error("{0}")]
     InvalidHeader(PacketError),
+    #[error("{0}")]
+    InvalidFrame(orbital_frames::FrameError),
+    #[error("these bytes of a transfer frame are no whole packet; a frame before or after them is missing")]
+    Fragment,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -48,7 +48,7 @@ impl<Node: SatelliteMachine, Software: FlightSoftware> SatelliteProcess<Node, So
     ) -> anyhow::Result<Self> {
         ensure!(config.satellite.is_satellite(), "satellite = {} is not a satellite's number", config.satellite);
         let mut setup = read_setup(config.satellite, &config.node, &config.plan)?;
-        let (mut host, records) = Host::open(&config.node, &config.radio, directory)?;
+        let (mut host, records) = Host::open(config.satellite, &config.node, &config.radio, directory)?;
         let mut counter_device = None;
         let counter = match flight_software.read_counter() {
             Ok(Some(value)) => Ok(value),

@@ -53,6 +53,8 @@ pub struct DemoOptions {
     /// Mission seconds per wall second.
     pub speed: f64,
     pub finality: FinalityMode,
+    /// The ground links carry CCSDS transfer frames.
+    pub has_frames: bool,
     /// Entries per second and center. `None`: what the machine's core count allows.
     pub rate: Option<u32>,
     /// Receives `genesis.json` and `proof.json`.
@@ -117,7 +119,8 @@ pub fn run_demo(options: &DemoOptions) -> anyhow::Result<()> {
     ));
     let executable = options.executable.clone();
     let speed = options.speed;
-    let run_options = RunOptions { executable, speed, workload: Some(workload), directory: None };
+    let run_options =
+        RunOptions { executable, speed, has_frames: options.has_frames, workload: Some(workload), directory: None };
     let mut testbed = Testbed::start_cluster(&scenario, &run_options)?;
     terminal.print_stage(
         &testbed,

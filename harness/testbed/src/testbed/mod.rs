@@ -42,6 +42,8 @@ pub struct RunOptions {
     pub executable: PathBuf,
     /// Mission seconds per wall second.
     pub speed: f64,
+    /// The ground links carry CCSDS transfer frames.
+    pub has_frames: bool,
     /// Repeats for the whole run.
     pub workload: Option<Workload>,
     /// Keeps the cluster's data and logs here, instead of in a temporary directory.
@@ -363,6 +365,7 @@ fn create_context(
         }),
         link: scenario.link,
         link_seed: scenario.seed,
+        has_frames: options.has_frames,
         speed: options.speed,
         ..ClusterOptions::new(initial_count, center_count, scenario.plan.clone(), scenario.ground.wan)
     };

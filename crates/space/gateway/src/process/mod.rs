@@ -117,7 +117,7 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
     ) -> anyhow::Result<Self> {
         ensure!(config.center.is_center(), "center = {} is not a center's number", config.center);
         let setup = read_setup(config.center, &config.node, &config.plan)?;
-        let (host, records) = Host::open(&config.node, &config.radio, directory)?;
+        let (host, records) = Host::open(config.center, &config.node, &config.radio, directory)?;
         let genesis = setup.genesis.clone();
         let mut node = create_node(host.clock.get_time(), setup, records);
         host.records.check_records_readable(node.list_unreadable_records())?;

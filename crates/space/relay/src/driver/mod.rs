@@ -2,6 +2,7 @@
 
 mod blob_directory;
 mod file_directory;
+mod frame_radios;
 mod json_log;
 mod modem;
 mod record_directory;
@@ -71,14 +72,20 @@ pub struct Host<Input> {
 
 impl<Input: From<FromModem> + Send + 'static> Host<Input> {
     /// Locks the data directory, loads the records of `directory` and connects to the modem.
-    pub fn open(files: &NodeFiles, radio: &RadioConfig, directory: Directory) -> anyhow::Result<(Self, Records)> {
+    pub fn open(
+        node: NodeId,
+        files: &NodeFiles,
+        radio: &RadioConfig,
+        directory: Directory,
+    ) -> anyhow::Result<(Self, Records)> {
         let lock = DirectoryLock::acquire(&files.data_directory)?;
         let (records, stored) = RecordDirectory::open(directory)?;
         let (input_sender, inputs) = crossbeam_channel::bounded(INPUT_QUEUE_LENGTH);
+        let clock = files.read_clock()?;
         let host = Self {
-            clock: files.read_clock()?,
+            clock,
             records,
-            modems: Modems::connect(radio, input_sender.clone())
+            modems: Modems::connect(node, clock, radio, input_sender.clone())
                 .with_context(|| format!("cannot open the radio socket {}", radio.listen))?,
             event_log: JsonLog::open(&files.log_directory.join(EVENT_LOG_NAME))?,
             input_sender,
@@ -94,13 +101,16 @@ impl<Input: From<FromModem> + Send + 'static> Host<Input> {
 
     /// Waits until `deadline` or the first input, and returns everything that is queued.
     pub fn wait_for_inputs(&self, deadline: Option<MissionTime>) -> Vec<Input> {
+        let deadline = deadline.into_iter().chain(self.modems.get_deadline()).min();
         let timeout = deadline.map_or(MAX_WAIT, |deadline| {
             // A clock before the mission's start reads zero, so `deadline` then counts from now.
             let delay_from_zero = self.clock.convert_to_wall_duration(Duration::from_millis(deadline.0));
             self.clock.get_wall_delay(deadline).min(delay_from_zero.clamp(MIN_WAIT_BEFORE_MISSION, MAX_WAIT))
         });
         let first_input = self.inputs.recv_timeout(timeout).ok();
-        first_input.into_iter().chain(self.inputs.try_iter().take(INPUT_QUEUE_LENGTH)).collect()
+        let mut inputs = Vec::from_iter(first_input.into_iter().chain(self.inputs.try_iter().take(INPUT_QUEUE_LENGTH)));
+        inputs.extend(self.modems.poll_frame_radios().map(Input::from));
+        inputs
     }
 
     /// Makes the critical `writes` durable, and queues the others. While the disk is full the node waits here

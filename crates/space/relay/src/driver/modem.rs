@@ -1,10 +1,11 @@
 //! The UDP socket to a node's modems. A gateway can have one for each antenna.
 
+use super::frame_radios::FrameRadios;
 use crate::Transmit;
 use crossbeam_channel::Sender;
-use orbital_config::RadioConfig;
+use orbital_config::{FrameConfig, MissionClock, RadioConfig};
 use orbital_link::modem::{Carrier, FromModem, MAX_PACKET_SIZE, ModemPacket, ToModem};
-use orbital_protocol::NodeId;
+use orbital_protocol::{MissionTime, NodeId};
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
@@ -32,26 +33,47 @@ struct SharedState {
 struct CarrierTable {
     /// By the index of the modem: its last status, and when that arrived.
     statuses: BTreeMap<usize, (Vec<Carrier>, Instant)>,
-    /// By peer: the rate and the index of the modem with the fastest carrier.
-    routes: BTreeMap<NodeId, (u32, usize)>,
+    frame_radios: Option<FrameRadios>,
+    /// By peer: the rate and the route of the fastest carrier.
+    routes: BTreeMap<NodeId, (u32, Route)>,
+}
+
+/// Each has an index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Route {
+    Modem(usize),
+    FrameRadio(usize),
 }
 
 impl Modems {
     /// Starts a thread that forwards the modems' packets to `inputs`, and drops those from any other address.
     pub fn connect<Input: From<FromModem> + Send + 'static>(
+        node: NodeId,
+        clock: MissionClock,
         config: &RadioConfig,
         inputs: Sender<Input>,
     ) -> io::Result<Self> {
+        let resolve_addresses = |addresses: &mut dyn Iterator<Item = SocketAddr>| {
+            addresses.map(|address| resolve_address(config.listen, address)).collect::<io::Result<Vec<_>>>()
+        };
+        let addresses = resolve_addresses(&mut config.list_modems())?;
+        if addresses.is_empty() && config.frames.as_ref().is_none_or(|frames| frames.radios.is_empty()) {
+            return Err(io::Error::other("[radio] has neither `modem` nor an address in `frames.radios`"));
+        }
+        let create_frame_radios = |frames: &FrameConfig| {
+            let addresses = resolve_addresses(&mut frames.radios.iter().copied())?;
+            FrameRadios::new(node, clock, frames, addresses).map_err(io::Error::other)
+        };
+        let frame_radios = config.frames.as_ref().map(create_frame_radios).transpose()?;
         let socket = UdpSocket::bind(config.listen)?;
         socket.set_read_timeout(Some(READ_TIMEOUT))?;
-        let addresses = config.list_modems().map(|address| resolve_address(config.listen, address));
-        let addresses = addresses.collect::<io::Result<_>>()?;
-        let shared = Arc::new(SharedState { socket, addresses, carriers: Mutex::default() });
+        let carriers = Mutex::new(CarrierTable { frame_radios, ..CarrierTable::default() });
+        let shared = Arc::new(SharedState { socket, addresses, carriers });
         let weak_state = Arc::downgrade(&shared);
         std::thread::Builder::new().name("modem".into()).spawn(move || {
             let mut buffer = vec![0; MAX_PACKET_SIZE];
             while let Some(shared) = weak_state.upgrade() {
-                if let Some(packet) = shared.receive_packet(&mut buffer) {
+                for packet in shared.receive_packets(&mut buffer).unwrap_or_default() {
                     drop(inputs.send(packet.into()));
                 }
             }
@@ -61,9 +83,31 @@ impl Modems {
     }
 
     pub fn send_datagram(&self, Transmit { peer, datagram }: Transmit) {
+        let mut carriers = self.shared.lock_carriers();
         // Any modem drops a datagram for a peer without a carrier.
-        let index = self.shared.lock_carriers().routes.get(&peer).map_or(0, |(_, index)| *index);
-        self.shared.send_packet(self.shared.addresses[index], &ToModem::Datagram { peer, datagram });
+        match carriers.routes.get(&peer).map_or(Route::Modem(0), |(_, route)| *route) {
+            Route::Modem(index) => {
+                if let Some(address) = self.shared.addresses.get(index) {
+                    self.shared.send_packet(*address, &ToModem::Datagram { peer, datagram });
+                }
+            }
+            Route::FrameRadio(index) => {
+                let radios = carriers.frame_radios.as_mut().expect("a route leads to them");
+                radios.send_datagram(&self.shared.socket, index, peer, &datagram);
+            }
+        }
+    }
+
+    /// Sends the transfer frames that are due, and returns the status of all carriers, since no frame ends one.
+    pub fn poll_frame_radios(&self) -> Option<FromModem> {
+        let mut carriers = self.shared.lock_carriers();
+        carriers.frame_radios.as_mut()?.send_due_frames(&self.shared.socket);
+        Some(FromModem::Status { carriers: carriers.update_routes(Instant::now()) })
+    }
+
+    /// Returns when to call [`Self::poll_frame_radios`] next.
+    pub fn get_deadline(&self) -> Option<MissionTime> {
+        self.shared.lock_carriers().frame_radios.as_ref()?.get_deadline()
     }
 }
 
@@ -72,7 +116,7 @@ impl SharedState {
         self.carriers.lock().expect("no thread panics while it holds the carriers")
     }
 
-    fn receive_packet(&self, buffer: &mut [u8]) -> Option<FromModem> {
+    fn receive_packets(&self, buffer: &mut [u8]) -> Option<Vec<FromModem>> {
         let (size, sender) = match self.socket.recv_from(buffer) {
             Ok(received) => received,
             Err(error) if matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::TimedOut) => return None,
@@ -81,13 +125,19 @@ impl SharedState {
                 return None;
             }
         };
-        let index = self.addresses.iter().position(|address| *address == sender)?;
-        match FromModem::decode_packet(&buffer[..size]) {
+        let Some(index) = self.addresses.iter().position(|address| *address == sender) else {
+            let mut carriers = self.lock_carriers();
+            let mut packets = carriers.frame_radios.as_mut()?.handle_frame(sender, &buffer[..size])?;
+            packets.insert(0, FromModem::Status { carriers: carriers.update_routes(Instant::now()) });
+            return Some(packets);
+        };
+        let packet = match FromModem::decode_packet(&buffer[..size]) {
             Ok(FromModem::Status { carriers }) => {
-                Some(FromModem::Status { carriers: self.lock_carriers().merge_status(Instant::now(), index, carriers) })
+                FromModem::Status { carriers: self.lock_carriers().merge_status(Instant::now(), index, carriers) }
             }
-            result => result.inspect_err(|error| tracing::warn!(%sender, %error, "dropped a modem packet")).ok(),
-        }
+            result => result.inspect_err(|error| tracing::warn!(%sender, %error, "dropped a modem packet")).ok()?,
+        };
+        Some(vec![packet])
     }
 
     /// A failure is a lost frame, which the pass protocol repairs.
@@ -99,16 +149,22 @@ impl SharedState {
 }
 
 impl CarrierTable {
-    /// Returns the carriers of all modems.
     fn merge_status(&mut self, now: Instant, modem_index: usize, carriers: Vec<Carrier>) -> Vec<Carrier> {
         self.statuses.insert(modem_index, (carriers, now));
+        self.update_routes(now)
+    }
+
+    /// Returns the carriers of all modems and radios.
+    fn update_routes(&mut self, now: Instant) -> Vec<Carrier> {
         self.statuses.retain(|_, (_, received_at)| now - *received_at < STATUS_TIMEOUT);
+        let modem_carriers = (self.statuses.iter())
+            .flat_map(|(&index, (carriers, _))| carriers.iter().map(move |carrier| (Route::Modem(index), *carrier)));
+        let frame_carriers = self.frame_radios.iter().flat_map(FrameRadios::list_carriers);
+        let frame_carriers = frame_carriers.map(|(index, carrier)| (Route::FrameRadio(index), carrier));
         self.routes.clear();
-        for (&index, (carriers, _)) in &self.statuses {
-            for &Carrier { peer, bytes_per_s } in carriers {
-                let route = self.routes.entry(peer).or_insert((bytes_per_s, index));
-                *route = (bytes_per_s, index).max(*route);
-            }
+        for (route, Carrier { peer, bytes_per_s }) in modem_carriers.chain(frame_carriers) {
+            let fastest = self.routes.entry(peer).or_insert((bytes_per_s, route));
+            *fastest = (bytes_per_s, route).max(*fastest);
         }
         self.routes.iter().map(|(&peer, &(bytes_per_s, _))| Carrier { peer, bytes_per_s }).collect()
     }
@@ -125,6 +181,10 @@ fn resolve_address(listen: SocketAddr, modem: SocketAddr) -> io::Result<SocketAd
 mod tests {
     use super::*;
 
+    fn create_clock() -> MissionClock {
+        MissionClock::new(orbital_config::ClockConfig::start_after(Duration::ZERO, 1.0), 0)
+    }
+
     fn create_carrier(peer: u16) -> Carrier {
         Carrier { peer: NodeId(peer), bytes_per_s: 2000 }
     }
@@ -133,9 +193,14 @@ mod tests {
     fn send_each_datagram_through_the_modem_with_its_carrier() {
         let sockets = [(); 3].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
         let [first, second, _] = sockets.each_ref().map(|socket| socket.local_addr().unwrap());
-        let config = RadioConfig { listen: ([127, 0, 0, 1], 0).into(), modem: first, additional_modems: vec![second] };
+        let config = RadioConfig {
+            listen: ([127, 0, 0, 1], 0).into(),
+            modem: Some(first),
+            additional_modems: vec![second],
+            frames: None,
+        };
         let (input_sender, inputs) = crossbeam_channel::unbounded::<FromModem>();
-        let modems = Modems::connect(&config, input_sender).unwrap();
+        let modems = Modems::connect(NodeId(1001), create_clock(), &config, input_sender).unwrap();
         let node_address = modems.shared.socket.local_addr().unwrap();
         let send_status = |index: usize, peer| {
             let status = FromModem::Status { carriers: vec![create_carrier(peer)] };
@@ -163,6 +228,33 @@ mod tests {
         table.merge_status(start, 1, vec![create_carrier(7), create_carrier(8)]);
         assert_eq!(table.merge_status(start, 0, vec![create_carrier(6)]), [6, 7, 8].map(create_carrier));
         assert_eq!(table.merge_status(start + STATUS_TIMEOUT, 0, vec![create_carrier(7)]), [create_carrier(7)]);
-        assert_eq!(table.routes[&NodeId(7)], (2000, 0));
+        assert_eq!(table.routes[&NodeId(7)], (2000, Route::Modem(0)));
+    }
+
+    #[test]
+    fn answer_bare_tm_frames_from_any_port_of_the_radio_with_tc_frames() {
+        let [radio, other_port] = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+        let parameters = orbital_frames::FrameParameters::default();
+        let frames = FrameConfig { radios: vec![radio.local_addr().unwrap()], parameters: parameters.clone() };
+        let mut config = RadioConfig {
+            listen: ([127, 0, 0, 1], 0).into(),
+            modem: None,
+            additional_modems: Vec::new(),
+            frames: None,
+        };
+        let (input_sender, inputs) = crossbeam_channel::unbounded::<FromModem>();
+        let connect_modems = |config: &_| Modems::connect(NodeId(1001), create_clock(), config, input_sender.clone());
+        assert!(connect_modems(&config).err().unwrap().to_string().contains("neither `modem`"));
+        config.frames = Some(frames);
+        let modems = connect_modems(&config).unwrap();
+        let frame = parameters.create_tm_encoder(7).encode_idle_frame();
+        other_port.send_to(&frame, modems.shared.socket.local_addr().unwrap()).unwrap();
+        let FromModem::Status { carriers } = inputs.recv().unwrap() else { panic!("expected a status") };
+        assert_eq!(carriers, [Carrier { peer: NodeId(7), bytes_per_s: 1954 }]);
+        modems.send_datagram(Transmit { peer: NodeId(7), datagram: vec![42] });
+        let mut buffer = [0; 64];
+        let size = radio.recv(&mut buffer).unwrap();
+        let mut satellite = orbital_frames::FrameLink::new(NodeId(7), parameters, 1).unwrap();
+        assert_eq!(satellite.handle_frame(MissionTime::ZERO, &buffer[..size]), Ok(vec![(NodeId(1001), vec![42])]));
     }
 }

@@ -1,0 +1,84 @@
+//! Extracts the telemetry packets of CCSDS TM transfer frames. Every byte of a logged virtual channel leaves in one
+//! [`Arrival`], except headers and idle data.
+
+use crate::config::TelemetryFrames;
+use crate::stream::{Arrival, Rejection};
+use bytes::{Bytes, BytesMut};
+use orbital_frames::FrameError;
+use orbital_frames::tm::{Extracted, PacketExtractor, TmFormat, TmFrame};
+use std::collections::BTreeMap;
+
+/// A stream ends after this many in a row.
+const MAX_INVALID_FRAME_COUNT: usize = 8;
+
+/// The frames of one sender.
+pub(crate) struct FrameSplitter<'a> {
+    config: &'a TelemetryFrames,
+    /// By virtual channel.
+    extractors: BTreeMap<u8, PacketExtractor>,
+    /// The start of a frame of a TCP stream.
+    buffer: BytesMut,
+    /// Since the last valid one.
+    invalid_frame_count: usize,
+    /// A stream has no marker between frames, so it must end once their boundaries are in doubt.
+    pub is_broken: bool,
+}
+
+impl<'a> FrameSplitter<'a> {
+    pub fn new(config: &'a TelemetryFrames) -> Self {
+        Self { config, extractors: BTreeMap::new(), buffer: BytesMut::new(), invalid_frame_count: 0, is_broken: false }
+    }
+
+    pub fn has_partial_frame(&self) -> bool {
+        !self.buffer.is_empty()
+    }
+
+    pub fn handle_bytes(&mut self, bytes: &[u8]) -> Vec<Arrival> {
+        self.buffer.extend_from_slice(bytes);
+        let mut arrivals = Vec::new();
+        while self.buffer.len() >= self.config.frame_bytes {
+            let frame = self.buffer.split_to(self.config.frame_bytes).freeze();
+            arrivals.extend(self.handle_frame(frame));
+            if self.invalid_frame_count >= MAX_INVALID_FRAME_COUNT {
+                arrivals.extend(self.reject_buffer(Rejection::Disconnected));
+            }
+        }
+        arrivals
+    }
+
+    pub fn handle_frame(&mut self, frame: Bytes) -> Vec<Arrival> {
+        let result = self.extract_packets(&frame);
+        self.invalid_frame_count = if result.is_ok() { 0 } else { self.invalid_frame_count + 1 };
+        match result {
+            Ok(results) => results.into_iter().map(convert_result).collect(),
+            Err(error) => vec![Arrival::Rejected(frame, Rejection::InvalidFrame(error))],
+        }
+    }
+
+    /// Ends the stream, and rejects its partial frame and its partial packets.
+    pub fn reject_buffer(&mut self, rejection: Rejection) -> Vec<Arrival> {
+        self.is_broken = true;
+        let fragments = self.extractors.values_mut().filter_map(PacketExtractor::take_fragment).map(convert_result);
+        let partial_frame = Some(self.buffer.split().freeze()).filter(|bytes| !bytes.is_empty());
+        fragments.chain(partial_frame.map(|bytes| Arrival::Rejected(bytes, rejection))).collect()
+    }
+
+    fn extract_packets(&mut self, bytes: &[u8]) -> Result<Vec<Extracted>, FrameError> {
+        let TelemetryFrames { spacecraft_id, frame_bytes, has_error_control, ref virtual_channels } = *self.config;
+        let frame = TmFrame::parse_frame(bytes, TmFormat { frame_bytes, has_error_control })?;
+        if frame.spacecraft_id != spacecraft_id {
+            return Err(FrameError::UnknownSpacecraft(frame.spacecraft_id));
+        }
+        if !virtual_channels.contains(&frame.virtual_channel) {
+            return Ok(Vec::new());
+        }
+        self.extractors.entry(frame.virtual_channel).or_default().handle_frame(&frame)
+    }
+}
+
+fn convert_result(result: Extracted) -> Arrival {
+    match result {
+        Extracted::Packet(bytes) => Arrival::Packet(bytes.into()),
+        Extracted::Fragment(bytes) => Arrival::Rejected(bytes.into(), Rejection::Fragment),
+    }
+}
