@@ -2,14 +2,16 @@
 
 use crate::{Store, Values};
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
+use std::ops::{Bound, Range};
+use std::{collections::BTreeMap, io, sync::Arc};
 
 #[derive(Default)]
 pub(crate) struct MemoryStore(Arc<Mutex<State>>);
 
 #[derive(Default)]
 struct State {
-    rows: BTreeMap<Vec<u8>, Vec<u8>>,
+    /// Boxed slices have no spare capacity. An encoder's buffer has 1 KiB, and a row about 50 bytes.
+    rows: BTreeMap<Box<[u8]>, Box<[u8]>>,
     /// The key and the previous value of each write that is not durable, oldest first.
     undo_log: Vec<(Vec<u8>, Option<Vec<u8>>)>,
     /// How many of those belong to ended batches.
@@ -19,10 +21,11 @@ struct State {
 impl State {
     /// Returns the previous value.
     fn replace_value(&mut self, key: Vec<u8>, value: Option<Vec<u8>>) -> Option<Vec<u8>> {
-        match value {
-            Some(value) => self.rows.insert(key, value),
-            None => self.rows.remove(&key),
-        }
+        let previous = match value {
+            Some(value) => self.rows.insert(key.into(), value.into()),
+            None => self.rows.remove(&key[..]),
+        };
+        previous.map(Vec::from)
     }
 }
 
@@ -34,7 +37,7 @@ impl Store for MemoryStore {
     }
 
     fn read_value(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
-        Ok(self.0.lock().rows.get(key).cloned())
+        Ok(self.0.lock().rows.get(key).map(|value| value.to_vec()))
     }
 
     fn read_values(&self, keys: Range<Vec<u8>>) -> Values {
@@ -60,7 +63,7 @@ impl Store for MemoryStore {
 
 impl MemoryStore {
     pub fn copy_rows(&self, destination: &dyn Store) {
-        self.0.lock().rows.iter().for_each(|(key, value)| destination.write_value(key.clone(), Some(value.clone())));
+        self.0.lock().rows.iter().for_each(|(key, value)| destination.write_value(key.to_vec(), Some(value.to_vec())));
     }
 
     /// Returns the store that a restart would find.
@@ -80,22 +83,28 @@ struct Cursor {
     keys: Range<Vec<u8>>,
 }
 
+impl Cursor {
+    fn get_bounds(&self) -> (Bound<&[u8]>, Bound<&[u8]>) {
+        (Bound::Included(&self.keys.start), Bound::Excluded(&self.keys.end))
+    }
+}
+
 impl Iterator for Cursor {
     type Item = io::Result<Vec<u8>>;
 
     fn next(&mut self) -> Option<Self::Item> {
         let state = self.state.lock();
-        let (key, value) = state.rows.range(self.keys.clone()).next()?;
+        let (key, value) = state.rows.range::<[u8], _>(self.get_bounds()).next()?;
         self.keys.start = [key, &[0][..]].concat();
-        Some(Ok(value.clone()))
+        Some(Ok(value.to_vec()))
     }
 }
 
 impl DoubleEndedIterator for Cursor {
     fn next_back(&mut self) -> Option<Self::Item> {
         let state = self.state.lock();
-        let (key, value) = state.rows.range(self.keys.clone()).next_back()?;
-        self.keys.end = key.clone();
-        Some(Ok(value.clone()))
+        let (key, value) = state.rows.range::<[u8], _>(self.get_bounds()).next_back()?;
+        self.keys.end = key.to_vec();
+        Some(Ok(value.to_vec()))
     }
 }
