@@ -15,6 +15,10 @@ pub(crate) struct TrackerCheckpoint {
 }
 
 impl CommandTracker {
+    pub(crate) fn count_open_commands(&self) -> usize {
+        self.open.len()
+    }
+
     pub(crate) fn create_checkpoint(&self) -> TrackerCheckpoint {
         TrackerCheckpoint {
             open: self.open.iter().map(|(index, command)| (*index, command.clone())).collect(),

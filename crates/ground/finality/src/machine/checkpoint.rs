@@ -86,6 +86,11 @@ impl Finality {
         Ok(())
     }
 
+    /// The size of a checkpoint is linear in the result.
+    pub fn count_open_commands(&self) -> usize {
+        self.commands.count_open_commands()
+    }
+
     /// Adds a checkpoint of the reported entries to the index, of which none may have been skipped. Call
     /// [`Index::persist_checkpoint`] once the log is durable up to their end.
     pub fn create_checkpoint(&self, view: &dyn LogView) -> Result<(), FinalityError> {

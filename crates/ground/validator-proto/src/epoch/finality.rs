@@ -311,7 +311,7 @@ impl<Reader: BranchReader> FinalityStage<Reader> {
         self.checkpoints.persist_checkpoint(&self.index, durable_size);
         if self.is_index_complete() && self.checkpoints.is_due(now, self.config.index_checkpoint_entry_count) {
             self.machine.create_checkpoint(&self.reader)?;
-            self.checkpoints.record_checkpoint(now, self.reported_size);
+            self.checkpoints.record_checkpoint(now, self.reported_size, self.machine.count_open_commands());
             self.checkpoints.persist_checkpoint(&self.index, durable_size);
         }
         Ok(())
