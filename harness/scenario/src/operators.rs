@@ -23,6 +23,8 @@ pub struct Operators {
     chains: BTreeMap<NodeId, BTreeMap<Hash, LoggedLink>>,
     /// The commands with a logged hold.
     held_commands: BTreeSet<CommandId>,
+    /// That of the scenario, once computed.
+    validity_end: Option<MissionTime>,
 }
 
 struct IssuedCommand {
@@ -50,7 +52,8 @@ impl Operators {
         index: usize,
         incarnation: u32,
     ) -> (CommandOrder, Option<Vec<u8>>) {
-        let (mut order, image) = scenario.create_order(index, incarnation);
+        let validity_end = *self.validity_end.get_or_insert_with(|| scenario.compute_validity_end());
+        let (mut order, image) = scenario.create_order_until(index, incarnation, validity_end);
         if let Some(predecessor) = scenario.commands[index].predecessor.and_then(|index| self.commands.get(&index)) {
             order.predecessor = Some(predecessor.id);
         }

@@ -44,7 +44,7 @@ impl Scenario {
         let mut spec = orbital_root::create_fleet_spec(satellite_count, center_count, &self.plan, self.ground.wan);
         spec.finality = self.finality;
         let validity_ms = &mut spec.parameters.max_command_validity_ms;
-        *validity_ms = self.get_validity_end().0.max(*validity_ms);
+        *validity_ms = self.compute_validity_end().0.max(*validity_ms);
         if self.faults.iter().any(|fault| matches!(fault.kind, FaultKind::CenterByzantine { .. })) {
             let operator = spec.add_principal("colluding-operator".into(), vec![Role::Operator]);
             assert_eq!(operator, COLLUDING_OPERATOR, "the default fleet has four principals");
@@ -97,6 +97,16 @@ impl Scenario {
     /// Returns the order of the command with `index` for the target's `incarnation`, and the image of a software
     /// load, which the harness gives to a gateway.
     pub fn create_order(&self, index: usize, incarnation: u32) -> (CommandOrder, Option<Vec<u8>>) {
+        self.create_order_until(index, incarnation, self.compute_validity_end())
+    }
+
+    /// Like [`Self::create_order`], with the result of [`Self::compute_validity_end`], which reads every command.
+    pub(crate) fn create_order_until(
+        &self,
+        index: usize,
+        incarnation: u32,
+        validity_end: MissionTime,
+    ) -> (CommandOrder, Option<Vec<u8>>) {
         let command = self.commands[index];
         let mut random = ChaCha8Rng::seed_from_u64(self.seed);
         random.set_stream(index as u64);
@@ -123,9 +133,11 @@ impl Scenario {
             satellite: command.satellite,
             incarnation,
             not_before: command.submit_time,
-            not_after: command.expiry_time.unwrap_or_else(|| self.get_validity_end()),
+            not_after: command.expiry_time.unwrap_or(validity_end),
             execute_at: command.execute_time,
-            predecessor: command.predecessor.map(|index| self.create_order(index, incarnation).0.compute_id()),
+            predecessor: command
+                .predecessor
+                .map(|index| self.create_order_until(index, incarnation, validity_end).0.compute_id()),
             extensions: OrderExtensions {
                 issued_at: Some(command.submit_time),
                 owner: Some(FleetSpec::FIRST_OPERATOR),
@@ -155,7 +167,7 @@ impl Scenario {
     }
 
     /// Returns the first time after the run, every submission and the tolerance of every timed command.
-    fn get_validity_end(&self) -> MissionTime {
+    pub(crate) fn compute_validity_end(&self) -> MissionTime {
         let start_deadlines = (self.commands.iter()).map(|command| {
             command.execute_time.map_or(command.submit_time, |time| time.add_ms(orbital_protocol::DEFAULT_TOLERANCE_MS))
         });

@@ -3,7 +3,7 @@
 use super::Observer;
 use super::commands::OrderReceipt;
 use crate::{Distribution, Promise, Subject};
-use orbital_protocol::{Entry, EntryProof, EntryStatus, Hash, Leaf, LogId, MissionTime, NodeId, PrincipalId};
+use orbital_protocol::{Entry, EntryProof, EntryStatus, Hash, Leaf, LogId, MissionTime, NodeId};
 use std::fmt;
 
 /// Identifies an entry also on a forked log, where one index can hold several.
@@ -33,9 +33,6 @@ impl fmt::Display for EntryKey {
 #[derive(Clone)]
 pub(super) struct TrackedEntry {
     subject: Subject,
-    client: PrincipalId,
-    /// The sequence number and position, in which order a client's entries must appear.
-    client_order: (u64, u16),
     pub status: EntryStatus,
     pub root_final_time: Option<MissionTime>,
 }
@@ -54,20 +51,19 @@ impl Observer {
         if self.entries.contains_key(&key) {
             return key;
         }
-        let client = leaf.client;
         let client_order = (leaf.sequence, leaf.position);
-        let contradicts_entry = |(other, entry): &(&EntryKey, &TrackedEntry)| {
-            other.index == index
-                || (entry.client == client && entry.client_order.cmp(&client_order) != other.index.cmp(&index))
-        };
-        let mut entries_of_log = self.entries.range(EntryKey::get_first(log, 0)..=EntryKey::get_last(log, u64::MAX));
-        if !self.has_log_forked(log, now)
-            && let Some((other, _)) = entries_of_log.find(contradicts_entry)
-        {
+        let same_index = self.entries.range(EntryKey::get_first(log, index)..=EntryKey::get_last(log, index));
+        // Until the first violation a client's entries are in order, so only the two adjacent ones can contradict this one.
+        let orders = self.client_orders.entry((log, leaf.client)).or_default();
+        let previous = orders.range(..key).next_back().filter(|(_, order)| **order >= client_order);
+        let next = orders.range(key..).next().filter(|(_, order)| **order <= client_order);
+        let contradicting =
+            same_index.map(|(other, _)| other).chain(previous.or(next).map(|(other, _)| other)).next().copied();
+        orders.insert(key, client_order);
+        if let Some(other) = contradicting.filter(|_| !self.has_log_forked(log, now)) {
             self.record_violation(now, Promise::P1, format!("{key} replaces, repeats or overtakes {other}"));
         }
-        let entry =
-            TrackedEntry { subject, client, client_order, status: EntryStatus::GroundFinal, root_final_time: None };
+        let entry = TrackedEntry { subject, status: EntryStatus::GroundFinal, root_final_time: None };
         self.entries.insert(key, entry);
         self.unsettled_entries.insert(key);
         if let Entry::Command(command) = &leaf.entry {

@@ -28,7 +28,7 @@ pub use entries::EntryKey;
 use entries::TrackedEntry;
 use final_logs::FinalLogs;
 use heads::RootRecords;
-use orbital_protocol::{CommandId, LogId, MissionTime, NodeId, RootVerifier};
+use orbital_protocol::{CommandId, LogId, MissionTime, NodeId, PrincipalId, RootVerifier};
 use passes::UsablePass;
 pub use statuses::{ForecastReading, StatusCounts, StatusReading};
 use std::cell::OnceCell;
@@ -47,6 +47,8 @@ pub struct Observer {
     contact_index: OnceCell<ContactIndex>,
     verifier: RootVerifier,
     entries: BTreeMap<EntryKey, TrackedEntry>,
+    /// The sequence number and position of each entry, in which order a client's entries must appear.
+    client_orders: BTreeMap<(LogId, PrincipalId), BTreeMap<EntryKey, (u64, u16)>>,
     /// The entries that are neither root-final nor orphaned yet.
     unsettled_entries: BTreeSet<EntryKey>,
     commands: Vec<CommandRecord>,
@@ -88,6 +90,7 @@ impl Observer {
             contact_index: OnceCell::new(),
             verifier,
             entries: BTreeMap::new(),
+            client_orders: BTreeMap::new(),
             unsettled_entries: BTreeSet::new(),
             commands: vec![CommandRecord::default(); scenario.commands.len()],
             orders: BTreeMap::new(),
