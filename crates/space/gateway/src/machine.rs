@@ -7,6 +7,9 @@ use orbital_protocol::*;
 use orbital_relay::{NodeEvent, RadioNode, Transmit, Write};
 use std::sync::Arc;
 
+/// The entries of one submission.
+const MAX_BATCH_SIZE: usize = 256;
+
 /// What gateways send each other.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub enum WanMessage {
@@ -35,6 +38,29 @@ pub struct LogRequest {
     pub id: u64,
     pub center: NodeId,
     pub entry: Entry,
+}
+
+impl LogRequest {
+    /// Splits `requests` into batches that have one center and fit in one submission. Those of one center keep their order.
+    pub fn split_into_batches(mut requests: Vec<Self>) -> Vec<Vec<Self>> {
+        requests.sort_by_key(|request| request.center);
+        let mut batches = Vec::<Vec<Self>>::new();
+        let mut batch_bytes = 0;
+        for request in requests {
+            let size = codec::get_encoded_size(&request.entry);
+            batch_bytes += size;
+            let has_capacity = |batch: &&mut Vec<Self>| {
+                batch[0].center == request.center && batch.len() < MAX_BATCH_SIZE && batch_bytes <= MAX_SUBMISSION_BYTES
+            };
+            if let Some(batch) = batches.last_mut().filter(has_capacity) {
+                batch.push(request);
+            } else {
+                batches.push(vec![request]);
+                batch_bytes = size;
+            }
+        }
+        batches
+    }
 }
 
 /// The driver must make `writes` durable before it acts on any other field.
@@ -122,4 +148,17 @@ pub trait GatewayMachine: RadioNode {
     }
 
     fn get_status(&self, now: MissionTime) -> GatewayStatus;
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keep_each_batch_within_one_submission() {
+        let entry = Entry::OperatorAction { bytes: vec![0; 6000] };
+        let batches =
+            LogRequest::split_into_batches(vec![LogRequest { id: 0, center: NodeId::FIRST_CENTER, entry }; 100]);
+        assert_eq!(Vec::from_iter(batches.iter().map(Vec::len)), [43, 43, 14]);
+    }
 }

@@ -64,11 +64,9 @@ impl Ground {
         let item = if orders.len() > 1 {
             let signer = context.keys.create_signer(KeyOwner::Principal(OPERATORS[0]));
             let commands = SignedCommand::sign_orders(&context.keys.context, registry, OPERATORS[0], &*signer, &orders);
-            let mut items = commands.into_iter().zip(indexes.clone()).map(|(command, index)| {
+            Item::from_batch(commands.into_iter().zip(indexes.clone()).map(|(command, index)| {
                 Item::new(Entry::Command(Box::new(command)), Origin::Harness(Subject::Command(index)))
-            });
-            let first = items.next().expect("an upload has a command");
-            Item { followers: items.collect(), ..first }
+            }))
         } else if command.kind == CommandKind::Routine {
             Item::from_call(sign_order(1), origin, OperatorCall::Issue { approval: None })
         } else {

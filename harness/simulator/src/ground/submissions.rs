@@ -38,13 +38,29 @@ pub(crate) struct Item {
     pub image: Option<Vec<u8>>,
     /// How operators log the command in `entry`. Without it, the entry is submitted as it is.
     pub call: Option<OperatorCall>,
-    /// The further commands of an upload, which share the submission.
+    /// The further commands of an upload, or entries of a gateway, which share the submission.
     pub followers: Vec<Item>,
 }
 
 impl Item {
     pub fn new(entry: Entry, origin: Origin) -> Self {
         Self { entry, origin, image: None, call: None, followers: Vec::new() }
+    }
+
+    /// `items` must not be empty.
+    pub fn from_batch(mut items: impl Iterator<Item = Self>) -> Self {
+        let first = items.next().expect("a batch has an item");
+        Self { followers: items.collect(), ..first }
+    }
+
+    /// Tells the gateway that waits for this item and its followers, if there is one, that `center` has not logged them.
+    fn report_failure(&self, context: &mut Context, center: NodeId) {
+        for item in [self].into_iter().chain(&self.followers) {
+            if let Origin::Gateway { gateway, request_id } = item.origin {
+                let result = SpaceEvent::LogResult { gateway, request_id, center, is_logged: false };
+                context.schedule_delivery(gateway, gateway, result);
+            }
+        }
     }
 
     pub(super) fn from_call(command: SignedCommand, origin: Origin, call: OperatorCall) -> Self {
@@ -112,12 +128,11 @@ impl Ground {
         branch: Branch,
         item: Item,
     ) -> anyhow::Result<()> {
-        if let Origin::Gateway { gateway, request_id } = item.origin {
+        if let Origin::Gateway { gateway, .. } = item.origin {
             let id = ClientId { center: gateway, branch: Branch::First, principal: item.get_client() };
             // Governance can add a center that never runs.
             if !self.client_heads.contains_key(&center) || self.is_refused(context, id, center) {
-                let result = SpaceEvent::LogResult { gateway, request_id, center, is_logged: false };
-                context.schedule_delivery(gateway, gateway, result);
+                item.report_failure(context, center);
                 return Ok(());
             }
         } else if !self.client_heads[&center].state.registry.centers.contains_key(&center) {
@@ -309,9 +324,8 @@ impl Ground {
             }
             _ => true,
         };
-        if let Origin::Gateway { gateway, request_id } = item.origin {
-            let result = SpaceEvent::LogResult { gateway, request_id, center, is_logged: false };
-            context.schedule_delivery(gateway, gateway, result);
+        if let Origin::Gateway { .. } = item.origin {
+            item.report_failure(context, center);
         } else if has_newer_epoch && is_repeatable {
             self.failed_items.push((center, item));
         } else {

@@ -85,8 +85,11 @@ impl Space {
                 }
             }
         }
-        for LogRequest { id: request_id, center, entry } in log_requests {
-            let item = Box::new(Item::new(entry, Origin::Gateway { gateway, request_id }));
+        for batch in LogRequest::split_into_batches(log_requests) {
+            let center = batch[0].center;
+            let create_item =
+                |LogRequest { id, entry, .. }| Item::new(entry, Origin::Gateway { gateway, request_id: id });
+            let item = Box::new(Item::from_batch(batch.into_iter().map(create_item)));
             context.schedule_delivery(gateway, gateway, GroundEvent::LogRequest { center, item });
         }
     }

@@ -4,12 +4,10 @@ use super::{Input, network::Network};
 use crate::LogRequest;
 use orbital_client::{Client, Session, SessionOptions, Submitter};
 use orbital_config::ValidatorAddress;
-use orbital_protocol::{Ed25519PublicKey, Entry, MAX_SUBMISSION_BYTES, NodeId, SecretKeys, codec};
+use orbital_protocol::{Ed25519PublicKey, Entry, NodeId, SecretKeys};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-
-const MAX_BATCH_SIZE: usize = 256;
 
 /// The gateway's ledger client under one of its keys.
 struct Clients {
@@ -33,12 +31,11 @@ impl LedgerWriter {
         Self { network, runtime: tokio::runtime::Handle::current(), clients: Arc::default() }
     }
 
-    pub fn submit_requests(&self, mut requests: Vec<LogRequest>) {
-        requests.sort_by_key(|request| request.center);
-        for batch in split_into_batches(&requests) {
-            let (ids, entries): (_, Vec<_>) = batch.iter().map(|request| (request.id, request.entry.clone())).unzip();
-            let writer = self.clone();
+    pub fn submit_requests(&self, requests: Vec<LogRequest>) {
+        for batch in LogRequest::split_into_batches(requests) {
             let center = batch[0].center;
+            let (ids, entries): (_, Vec<_>) = batch.into_iter().map(|request| (request.id, request.entry)).unzip();
+            let writer = self.clone();
             self.runtime.spawn(async move {
                 let is_logged = writer.log_entries(center, entries).await;
                 writer.network.send_input(Input::LogResult { ids, center, is_logged });
@@ -73,27 +70,5 @@ impl LedgerWriter {
             tracing::error!(%error, "the ledger client rejected the gateway's head");
         }
         submit_entries(submitters.entry(center).or_insert_with(|| client.open_submitter(center)))
-    }
-}
-
-/// Splits `requests` into runs that have one center and fit in one submission.
-fn split_into_batches(requests: &[LogRequest]) -> Vec<&[LogRequest]> {
-    let mut batches = Vec::new();
-    for run in requests.chunk_by(|left, right| left.center == right.center) {
-        let max_entry_bytes = run.iter().map(|request| codec::get_encoded_size(&request.entry)).fold(1, usize::max);
-        batches.extend(run.chunks((MAX_SUBMISSION_BYTES / max_entry_bytes).clamp(1, MAX_BATCH_SIZE)));
-    }
-    batches
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn keep_each_batch_within_one_submission() {
-        let entry = Entry::OperatorAction { bytes: vec![0; 6000] };
-        let requests = vec![LogRequest { id: 0, center: NodeId::FIRST_CENTER, entry }; 100];
-        assert_eq!(Vec::from_iter(split_into_batches(&requests).iter().map(|batch| batch.len())), [43, 43, 14]);
     }
 }
