@@ -68,7 +68,9 @@ impl Observer {
         self.unsettled_entries.insert(key);
         if let Entry::Command(command) = &leaf.entry {
             let receipt = OrderReceipt { time: now, ledger_time: leaf.time, log, command: (**command).clone() };
-            self.register_command(command).receipts.push(receipt);
+            let receipts = &mut self.register_command(command).receipts;
+            receipts.reserve_exact(1);
+            receipts.push(receipt);
             if let Subject::Command(command_index) = subject {
                 self.commands[command_index].id = Some(command.order.compute_id());
                 self.commands[command_index].entries.push(key);

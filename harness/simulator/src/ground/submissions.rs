@@ -346,11 +346,12 @@ impl Ground {
         let Acknowledgement { log, first_index, ref certificate, .. } = *acknowledgement;
         let index = first_index + u64::from(position);
         let center = log.center;
-        let holders = self.list_validators(log).filter_map(|validator| {
+        let (own, other): (Vec<_>, Vec<_>) =
+            self.list_validators(log).partition(|validator| validator.branch == branch);
+        let holder = own.into_iter().chain(other).find_map(|validator| {
             let mut copies = validator.list_branches().into_iter();
             Some((validator, copies.find(|copy| holds_checkpoint(copy, certificate.get_checkpoint()))?))
         });
-        let holder = holders.min_by_key(|(validator, _)| validator.branch != branch);
         let (holder, copy) =
             holder.with_context(|| format!("no validator holds the acknowledged index {index} of {log}"))?;
         let validator = holder.id;
