@@ -19,7 +19,8 @@ pub fn split_multiproof(
     hashes: &[Hash],
 ) -> Result<Vec<Vec<Hash>>, MerkleError> {
     check_indexes(tree_size, leaves)?;
-    let mut proofs = vec![Vec::new(); leaves.len()];
+    let max_hash_count = (u64::BITS - (tree_size - 1).leading_zeros()) as usize;
+    let mut proofs = Vec::from_iter(leaves.iter().map(|_| Vec::with_capacity(max_hash_count)));
     let mut used_count = 0;
     let mut take_hash = || {
         used_count += 1;

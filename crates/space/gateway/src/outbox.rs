@@ -55,6 +55,9 @@ struct QueuedEntry {
     progress: Progress,
     #[borsh(skip)]
     timeout_count: u32,
+    /// That of the encoding.
+    #[borsh(skip)]
+    size: usize,
 }
 
 impl QueuedEntry {
@@ -97,7 +100,7 @@ impl Usage {
             Share::Satellite(_) | Share::Superseded => &mut self.reports,
         };
         let apply_size = if is_present { ShareUsage::add_size } else { ShareUsage::subtract_size };
-        apply_size(usage, queued.share, codec::get_encoded_size(queued));
+        apply_size(usage, queued.share, queued.size);
     }
 }
 
@@ -169,7 +172,8 @@ impl Outbox {
             return;
         }
         let (final_centers, progress, timeout_count) = Default::default();
-        let queued = QueuedEntry { center, entry, share, final_centers, progress, timeout_count };
+        let size = codec::get_encoded_size(&(center, &entry, share));
+        let queued = QueuedEntry { center, entry, share, final_centers, progress, timeout_count, size };
         self.usage.update_entry(&queued, true);
         self.entries.insert(self.next_id, queued);
         self.unlogged_ids.insert(self.next_id);
@@ -321,10 +325,10 @@ impl Outbox {
         let copy_entries =
             |first_id: u64| OutboxRecord(self.entries.range(first_id..).map(|(_, queued)| queued.clone()).collect());
         let needs_base = self.entries.first_key_value().is_some_and(|(id, _)| *id < self.base_end_id);
-        let record = copy_entries(self.base_end_id);
-        if format < FleetFormat::V4 || codec::get_encoded_size(&record) <= MAX_PARTIAL_BYTES {
+        let partial_bytes: usize = self.entries.range(self.base_end_id..).map(|(_, queued)| queued.size).sum();
+        if format < FleetFormat::V4 || partial_bytes <= MAX_PARTIAL_BYTES {
             let version = if needs_base { PARTIAL_FORMAT_VERSION } else { FORMAT_VERSION };
-            return vec![Write::with_version(RecordName::Outbox, version, record)];
+            return vec![Write::with_version(RecordName::Outbox, version, copy_entries(self.base_end_id))];
         }
         self.base_end_id = self.next_id;
         vec![

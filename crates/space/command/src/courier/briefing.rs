@@ -114,9 +114,11 @@ impl Courier {
     }
 
     fn list_recovery_commands(&self, peer: NodeId) -> impl Iterator<Item = (NodeId, Tag)> {
-        let held = self.bundles.list_target_entries(peer).map(|(_, held)| held);
-        let held =
-            held.filter(|held| self.config.node.is_center() && self.root.registry.is_recovery_order(held.get_order()));
+        let is_possible = self.config.node.is_center()
+            && !self.root.registry.extensions.recovery_rules.is_empty()
+            && self.bundles.get_summary(peer).is_some_and(|summary| summary.has_untimed_command);
+        let held = self.bundles.list_target_entries(peer).take_while(move |_| is_possible).map(|(_, held)| held);
+        let held = held.filter(|held| self.root.registry.is_recovery_order(held.get_order()));
         held.take(MAX_TAG_COUNT).map(|held| (held.get_center(), held.tag))
     }
 

@@ -1,11 +1,13 @@
 //! Verified commands and confirmations, indexed by target and by image, and bounded per signer.
 
+use super::target_summary::TargetSummary;
 use super::{Share, Tag};
 use crate::gate::get_order;
 use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashMap;
 use orbital_protocol::*;
-use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, OnceLock};
 
 /// A bundle has at most 4 KiB of packet, 2 KiB of path and a certificate over 1024 blocks.
 pub const MAX_BUNDLE_BYTES: usize = 96 * 1024;
@@ -74,6 +76,8 @@ pub struct BundleStore {
     /// By target, so that listing those of one needs no further lookup.
     bundles: BTreeMap<NodeId, BTreeMap<BundleKey, HeldBundle>>,
     targets: HashMap<CommandId, NodeId>,
+    /// For each target in `bundles`. Each is computed on its first use after a change.
+    summaries: BTreeMap<NodeId, OnceLock<TargetSummary>>,
     /// The target of each software load, by its image.
     loads: BTreeMap<BlobId, BTreeMap<BundleKey, NodeId>>,
     /// Without the bundles that are in the gate.
@@ -86,7 +90,8 @@ impl BundleStore {
             node,
             max_bytes,
             bundles: BTreeMap::new(),
-            targets: HashMap::new(),
+            targets: HashMap::default(),
+            summaries: BTreeMap::new(),
             loads: BTreeMap::new(),
             group_sizes: BTreeMap::new(),
         }
@@ -131,8 +136,18 @@ impl BundleStore {
         self.bundles.values().flatten().map(|((command, _), held)| (command, held))
     }
 
-    pub fn list_entries_mut(&mut self) -> impl Iterator<Item = (&CommandId, &mut HeldBundle)> {
-        self.bundles.values_mut().flatten().map(|((command, _), held)| (command, held))
+    pub fn list_target_entries_mut(&mut self, target: NodeId) -> impl Iterator<Item = (&CommandId, &mut HeldBundle)> {
+        self.summaries.get_mut(&target).map(OnceLock::take);
+        self.bundles.get_mut(&target).into_iter().flatten().map(|((command, _), held)| (command, held))
+    }
+
+    pub fn get_summary(&self, target: NodeId) -> Option<&TargetSummary> {
+        Some(self.summaries.get(&target)?.get_or_init(|| TargetSummary::from_bundles(self.bundles[&target].values())))
+    }
+
+    /// Lists the targets for whose summaries `is_selected` holds.
+    pub fn select_targets(&self, is_selected: impl Fn(&TargetSummary) -> bool) -> Vec<NodeId> {
+        self.list_targets().filter(|target| self.get_summary(*target).is_some_and(&is_selected)).collect()
     }
 
     pub fn list_copies(&self, command: CommandId) -> impl Iterator<Item = &HeldBundle> {
@@ -199,10 +214,15 @@ impl BundleStore {
         Some(held)
     }
 
-    /// Returns the bundles that were removed.
-    pub fn retain_bundles(&mut self, mut is_kept: impl FnMut(&CommandId, &HeldBundle) -> bool) -> Vec<HeldBundle> {
-        let removed = self.bundles.values().flatten().filter(|((command, _), held)| !is_kept(command, held));
-        let keys = Vec::from_iter(removed.map(|(key, _)| *key));
+    /// Examines only the bundles of `targets`, and returns those that were removed.
+    pub fn retain_bundles(
+        &mut self,
+        targets: Vec<NodeId>,
+        mut is_kept: impl FnMut(&CommandId, &HeldBundle) -> bool,
+    ) -> Vec<HeldBundle> {
+        let entries = targets.into_iter().flat_map(|target| self.list_target_entries(target));
+        let removed = entries.filter(|(command, held)| !is_kept(command, held));
+        let keys = Vec::from_iter(removed.map(|(command, held)| (*command, held.copy_tag)));
         keys.into_iter().filter_map(|key| self.remove_bundle(key)).collect()
     }
 
@@ -213,6 +233,7 @@ impl BundleStore {
 
     /// Call it after a copy of `command` has been added or removed.
     fn update_copies(&mut self, target: NodeId, command: CommandId) {
+        self.summaries.insert(target, OnceLock::new());
         let bundles = self.bundles.entry(target).or_default();
         let copy_count = bundles.range(get_key_range(command)).count();
         for (_, held) in bundles.range_mut(get_key_range(command)) {

@@ -3,15 +3,18 @@
 //! A satellite that is no carrier gets only what is overdue, and what ends the commands that it holds all the same.
 
 use super::session::CourierSession;
-use super::{Courier, SessionKind, Tag, is_overdue};
+use super::{Courier, OVERDUE_MS, SessionKind, Tag};
+use crate::HOUR_MS;
 use orbital_protocol::*;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The satellites that ground passes have failed to serve, as of one maintenance.
 #[derive(Default)]
 pub struct OverdueSatellites {
     maintenance_time: Option<MissionTime>,
     satellites: BTreeSet<NodeId>,
+    /// Per target, a result of [`Courier::find_oldest_undelivered_arrival`] with the revision for which it holds.
+    oldest_arrivals: BTreeMap<NodeId, (u64, Option<MissionTime>)>,
 }
 
 impl Courier {
@@ -107,18 +110,34 @@ impl Courier {
     }
 
     fn update_overdue_satellites(&mut self, now: MissionTime) {
-        if self.overdue.maintenance_time.replace(self.last_maintenance) == Some(self.last_maintenance) {
+        let previous_time = self.overdue.maintenance_time.replace(self.last_maintenance);
+        if previous_time == Some(self.last_maintenance) {
             return;
         }
-        let commands = self.bundles.list_entries().filter(|(command, held)| {
-            is_overdue(now, held)
-                && (held.get_image().is_some()
-                    || held.get_order().action.is_control()
-                    || self.outcomes.find_kind(held.get_order().satellite, **command).is_none())
-        });
+        // An expiry or a step of the clock changes no revision.
+        if previous_time.is_some_and(|time| time.0 / HOUR_MS != self.last_maintenance.0 / HOUR_MS) {
+            self.overdue.oldest_arrivals.clear();
+        }
+        let mut satellites = BTreeSet::new();
+        for target in self.bundles.list_targets() {
+            let revision = self.changes.get_change_revision(target);
+            let known = self.overdue.oldest_arrivals.get(&target).copied().filter(|(known, _)| *known == revision);
+            let (_, arrival) = known.unwrap_or_else(|| (revision, self.find_oldest_undelivered_arrival(target)));
+            self.overdue.oldest_arrivals.insert(target, (revision, arrival));
+            satellites.extend(arrival.is_some_and(|time| now.get_ms_since(time) >= OVERDUE_MS).then_some(target));
+        }
         let requests =
             self.outcomes.reports.iter().filter(|(_, store)| store.list_requested_keys(now).next().is_some());
-        let targets = commands.map(|(_, held)| held.get_order().satellite);
-        self.overdue.satellites = targets.chain(requests.map(|(id, _)| id.satellite)).collect();
+        satellites.extend(requests.map(|(id, _)| id.satellite));
+        self.overdue.satellites = satellites;
+    }
+
+    fn find_oldest_undelivered_arrival(&self, target: NodeId) -> Option<MissionTime> {
+        let undelivered = self.bundles.list_target_entries(target).filter(|(command, held)| {
+            held.get_image().is_some()
+                || held.get_order().action.is_control()
+                || self.outcomes.find_kind(target, **command).is_none()
+        });
+        undelivered.map(|(_, held)| held.received_at).min()
     }
 }

@@ -19,7 +19,12 @@ impl ChangeLog {
     }
 
     pub fn get_satellite_revision(&self, satellite: NodeId) -> u64 {
-        self.revisions.get(&satellite).copied().unwrap_or(0).max(self.reset_revision)
+        self.get_change_revision(satellite).max(self.reset_revision)
+    }
+
+    /// Like [`Self::get_satellite_revision`], without the resets.
+    pub fn get_change_revision(&self, satellite: NodeId) -> u64 {
+        self.revisions.get(&satellite).copied().unwrap_or(0)
     }
 
     /// Records a change that affects no queue.

@@ -6,7 +6,7 @@ use super::queue::{Item, Position, Rank};
 use super::report::{ReportKey, get_required_center_count};
 use super::report_store::{HeldReport, ReportStore};
 use super::session::CourierSession;
-use super::{Courier, Event, ForwardedReport, OVERDUE_MS, SessionKind, Share, Tag};
+use super::{Courier, Event, ForwardedReport, OVERDUE_MS, SessionKind, Share, Tag, TagSet};
 use crate::HOUR_MS;
 use orbital_protocol::*;
 use std::cmp::Reverse;
@@ -138,12 +138,7 @@ impl Courier {
     }
 
     /// Lists the outcomes that `peer` has signed and may have lost with its disk, newest first.
-    pub(super) fn list_returned_reports(
-        &self,
-        now: MissionTime,
-        peer: NodeId,
-        known: &BTreeSet<Tag>,
-    ) -> Vec<ForwardedReport> {
+    pub(super) fn list_returned_reports(&self, now: MissionTime, peer: NodeId, known: &TagSet) -> Vec<ForwardedReport> {
         let mut returned = Vec::new();
         let mut returned_bytes = 0;
         let reports = self.outcomes.get_store(peer).into_iter().flat_map(|store| store.get_reports().values().rev());
@@ -159,7 +154,7 @@ impl Courier {
     }
 
     /// Acts on the `known` tags of the inventory of `peer`.
-    pub(super) fn handle_report_tags(&mut self, now: MissionTime, peer: NodeId, known: &BTreeSet<Tag>) {
+    pub(super) fn handle_report_tags(&mut self, now: MissionTime, peer: NodeId, known: &TagSet) {
         let node = self.config.node;
         if peer.is_center() && node.is_satellite() {
             self.outcomes.chain.iter_mut().for_each(|chain| chain.record_ground_pass(now, peer));
@@ -206,7 +201,7 @@ impl Courier {
 
     /// Returns whether the report may still have to reach the ground, or concerns a bundle or cancellation that the peer has
     /// listed. A carrier withholds a cancelled command until it holds the target's request for it; see [`Self::is_evidence_due`].
-    fn needs_carrier(&self, held: &HeldReport, known: &BTreeSet<Tag>) -> bool {
+    fn needs_carrier(&self, held: &HeldReport, known: &TagSet) -> bool {
         let is_on_ground =
             self.config.node.is_center() || held.listed_by.len() >= get_required_center_count(&self.root.registry);
         let is_listed = |outcome: &Outcome| {
@@ -216,13 +211,13 @@ impl Courier {
         !is_on_ground || held.outcomes.iter().any(is_listed)
     }
 
-    fn count_missing_proofs(&self, held: &HeldReport, known: &BTreeSet<Tag>) -> usize {
+    fn count_missing_proofs(&self, held: &HeldReport, known: &TagSet) -> usize {
         let centers = self.root.registry.centers.keys();
         let known_count = centers.filter(|center| known.contains(&held.key.tag.to_proof_tag(**center))).count();
         get_required_center_count(&self.root.registry).saturating_sub(known_count)
     }
 }
 
-fn list_directly_requested<'a>(store: &'a ReportStore, known: &BTreeSet<Tag>) -> impl Iterator<Item = &'a HeldReport> {
+fn list_directly_requested<'a>(store: &'a ReportStore, known: &TagSet) -> impl Iterator<Item = &'a HeldReport> {
     store.get_reports().values().filter(|held| known.contains(&held.key.tag.to_request_tag()))
 }

@@ -85,7 +85,10 @@ impl Courier {
         if replaced.is_some() {
             self.reset_peer_knowledge(&held);
         }
-        self.events.extend(bundle.get_receipt().cloned().map(Event::Receipt));
+        if let Some(receipt) = bundle.get_receipt().filter(|receipt| self.last_receipt.as_ref() != Some(receipt)) {
+            self.last_receipt = Some(receipt.clone());
+            self.events.push_back(Event::Receipt(receipt.clone()));
+        }
         self.store_bundle(now, command, held)?;
         if let Some(tag) = self.find_equivalent_copy(command, signed).map(|held| held.exchange_tag) {
             self.suppress_echo(source, tag);
@@ -170,7 +173,7 @@ impl Courier {
         let target = held.get_order().satellite;
         self.outcomes.requested.is_request_due |=
             held.get_order().predecessor.is_some_and(|predecessor| self.bundles.find_bundle(predecessor).is_none())
-                || self.lacks_active_log(&held);
+                || self.lacks_active_log(held.get_center());
         self.sequence_tags.insert_command(now, held.tag, get_command(&held.bundle));
         self.bundles.insert_bundle(command, held.clone());
         if !self.enforce_store_limits(now, target, (command, held.copy_tag)) {

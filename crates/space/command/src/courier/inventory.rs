@@ -82,10 +82,10 @@ impl Courier {
         session.answering_peer = Some(peer);
         session.is_return_due = is_starting && peer.is_satellite();
         session.queue_revision = None;
-        let known = session.known.clone();
-        let inventory = session.inventory.clone();
-        self.record_listed_commands(peer, &inventory);
-        self.handle_report_tags(now, peer, &known);
+        let session = self.sessions.remove(&peer).expect("the session is open");
+        self.record_listed_commands(peer, &session.inventory);
+        self.handle_report_tags(now, peer, &session.known);
+        self.sessions.insert(peer, session);
     }
 
     /// Lists the satellites of which this node may hold a command, a cancellation or a report.

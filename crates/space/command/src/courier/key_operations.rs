@@ -4,7 +4,7 @@
 //! An inventory has one tag per bucket of operations, and a node sends each bucket whose tag the peer has not listed.
 
 use super::queue::KEY_OPERATIONS_PER_ROUND;
-use super::{Courier, Source, Tag};
+use super::{Courier, Source, Tag, TagSet};
 use orbital_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -55,7 +55,7 @@ impl Courier {
     }
 
     /// Lists the operations that a peer with `inventory` may lack, newest first.
-    pub(super) fn list_missing_key_operations(&self, inventory: &BTreeSet<Tag>) -> Vec<(Tag, &SignedGovernance)> {
+    pub(super) fn list_missing_key_operations(&self, inventory: &TagSet) -> Vec<(Tag, &SignedGovernance)> {
         if !inventory.contains(&REQUEST_TAG) {
             return Vec::new();
         }

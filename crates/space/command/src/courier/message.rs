@@ -17,6 +17,9 @@ const MINUTE_MS: u64 = 60_000;
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Tag(pub u64);
 
+/// Its order differs between runs, so no message may depend on that.
+pub type TagSet = foldhash::HashSet<Tag>;
+
 impl Tag {
     /// Covers the target, so that an outcome which another satellite signs for `command` cannot yield this tag.
     pub fn from_command(satellite: NodeId, command: CommandId) -> Self {

@@ -44,6 +44,7 @@ mod shares;
 mod signing;
 mod stalls;
 mod state;
+mod target_summary;
 mod wan;
 
 pub use abridged_links::AbridgedLink;
@@ -71,6 +72,7 @@ use changes::ChangeLog;
 use eviction::Eviction;
 use image_order::ImageStore;
 use intake::Deferred;
+use message::TagSet;
 use orbital_contact_plan::ContactPlan;
 use orbital_protocol::*;
 use outcome_store::{OutcomeStore, StoreId};
@@ -202,6 +204,8 @@ pub struct Courier {
     incomplete_since: Option<MissionTime>,
     invalid_count: u64,
     events: VecDeque<Event>,
+    /// That of the last [`Event::Receipt`] of a command. The commands of a sequence share one.
+    last_receipt: Option<Receipt>,
     /// [`Self::take_state`] has a change.
     is_dirty: bool,
     exhausted_shares: BTreeSet<Share>,
@@ -248,6 +252,7 @@ impl Courier {
             incomplete_since: is_gateway.then_some(now),
             invalid_count: 0,
             events: VecDeque::new(),
+            last_receipt: None,
             is_dirty: false,
             exhausted_shares: BTreeSet::new(),
             last_maintenance: now,

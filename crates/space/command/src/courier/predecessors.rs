@@ -3,7 +3,6 @@
 //! A gateway keeps only the newest outcomes. It requests an older one from its center's validators, whose logs have all.
 //! It does so too for a command of a retired center, whose sender may hold no log with the outcome.
 
-use super::bundles::HeldBundle;
 use super::outcome_store::StoreId;
 use super::report_store::HeldReport;
 use super::{Courier, Event, Report};
@@ -32,7 +31,7 @@ impl Courier {
 
     fn insert_requested_outcome(&mut self, now: MissionTime, report: &Report, outcome: &Outcome) {
         let key = (report.get_satellite(), outcome.command);
-        if self.bundles.find_bundle(outcome.command).is_some_and(|held| self.lacks_active_log(held))
+        if self.bundles.find_bundle(outcome.command).is_some_and(|held| self.lacks_active_log(held.get_center()))
             && let Err(error) = self.insert_report(now, report.clone())
         {
             tracing::debug!(command = %outcome.command, %error, "ignored a logged outcome");
@@ -73,7 +72,9 @@ impl Courier {
             self.is_outcome_unrecoverable(satellite, command)
                 && (self.root.registry.get_format() < FleetFormat::V4 || !self.has_unproven_success(satellite, command))
         });
-        let successors = self.bundles.list_entries().filter(|(_, held)| {
+        let targets = BTreeSet::from_iter(predecessors.iter().map(|(satellite, _)| *satellite));
+        let entries = targets.into_iter().flat_map(|target| self.bundles.list_target_entries(target));
+        let successors = entries.filter(|(_, held)| {
             let order = held.get_order();
             order.predecessor.is_some_and(|predecessor| predecessors.contains(&(order.satellite, predecessor)))
         });
@@ -107,7 +108,10 @@ impl Courier {
                 .iter()
                 .all(|report| report.to_entry().verify_satellite_signature(verifier) == Ok(KeyStatus::Current))
         };
-        let of_retired_centers = self.bundles.list_entries().filter(|(_, held)| self.lacks_active_log(held));
+        let targets =
+            self.bundles.select_targets(|summary| summary.centers.iter().any(|center| self.lacks_active_log(*center)));
+        let entries = targets.into_iter().flat_map(|target| self.bundles.list_target_entries(target));
+        let of_retired_centers = entries.filter(|(_, held)| self.lacks_active_log(held.get_center()));
         missing.extend(of_retired_centers.map(|(command, held)| (held.get_order().satellite, *command)));
         let reports = &mut self.outcomes.requested.reports;
         reports.retain(|key, held| missing.contains(key) && held.as_ref().is_none_or(has_current_key));
@@ -119,8 +123,7 @@ impl Courier {
 
     /// Lists the terminal outcomes that the commands for `satellite` wait for, and that it may have lost with its disk.
     pub(super) fn list_lost_predecessor_reports(&self, satellite: NodeId) -> impl Iterator<Item = &HeldReport> {
-        let orders = self.bundles.list_target_entries(satellite).map(|(_, held)| held.get_order());
-        BTreeSet::from_iter(orders.filter_map(|order| order.predecessor)).into_iter().filter_map(move |command| {
+        self.list_target_predecessors(satellite).filter_map(move |command| {
             let key = (satellite, command);
             let requested = self.outcomes.requested.reports.get(&key).into_iter().flatten();
             let unproven = self.list_replaced_reports(satellite, command).filter(|held| is_success(held, command));
@@ -132,16 +135,20 @@ impl Courier {
         })
     }
 
-    /// Returns whether the current log of the center of `held` is inactive, as after that center's retirement.
-    pub(super) fn lacks_active_log(&self, held: &HeldBundle) -> bool {
-        let current_log = self.root.registry.get_current_log(held.get_center());
+    /// Returns whether the current log of `center` is inactive, as after that center's retirement.
+    pub(super) fn lacks_active_log(&self, center: NodeId) -> bool {
+        let current_log = self.root.registry.get_current_log(center);
         current_log.is_some_and(|log| self.root.get_active_validators(log).is_none())
     }
 
     /// Lists the predecessor of each held command, with its target.
     fn list_predecessors(&self) -> BTreeSet<(NodeId, CommandId)> {
-        let orders = self.bundles.list_bundles().map(|held| held.get_order());
-        orders.filter_map(|order| Some((order.satellite, order.predecessor?))).collect()
+        let list_keys = |target| self.list_target_predecessors(target).map(move |command| (target, command));
+        self.bundles.list_targets().flat_map(list_keys).collect()
+    }
+
+    fn list_target_predecessors(&self, target: NodeId) -> impl Iterator<Item = CommandId> {
+        self.bundles.get_summary(target).into_iter().flat_map(|summary| &summary.predecessors).copied()
     }
 
     fn has_conclusive_report(&self, satellite: NodeId, command: CommandId) -> bool {

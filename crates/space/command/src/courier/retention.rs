@@ -82,7 +82,7 @@ impl Courier {
     pub(super) fn verify_bundles(&mut self) {
         let verifier = &self.config.verifier;
         let root = &self.root;
-        let dropped = self.bundles.retain_bundles(|command, held| {
+        let dropped = self.bundles.retain_bundles(self.bundles.list_targets().collect(), |command, held| {
             let is_on_board = held.get_order().satellite == self.config.node;
             let result = held.bundle.verify_with_key_history(verifier, root, &self.key_history, is_on_board);
             result.inspect_err(|error| tracing::info!(%command, %error, "dropped a command")).is_ok()
@@ -139,13 +139,13 @@ impl Courier {
     fn drop_expired_bundles(&mut self, now: MissionTime) {
         let node = self.config.node;
         // The clock may be wrong, so the target collects an image for as long as its gate waits for it.
-        let waiting_loads = self.bundles.list_entries().filter(|(command, held)| {
-            held.get_order().satellite == node
-                && held.get_image().is_some()
+        let waiting_loads = self.bundles.list_target_entries(node).filter(|(command, held)| {
+            held.get_image().is_some()
                 && self.outcomes.find_kind(node, **command).is_some_and(|kind| !kind.is_terminal())
         });
         let waiting_loads: BTreeSet<_> = waiting_loads.map(|(command, _)| *command).collect();
-        let expired = self.bundles.retain_bundles(|command, held| {
+        let targets = self.bundles.select_targets(|summary| is_past_grace(now, summary.min_not_after));
+        let expired = self.bundles.retain_bundles(targets, |command, held| {
             let is_new_for_gate =
                 held.get_order().satellite == node && now.0.abs_diff(held.received_at.0) < MAINTENANCE_INTERVAL_MS;
             let is_unreported = node.is_center() && !held.is_expiry_reported;
@@ -172,7 +172,13 @@ impl Courier {
         if !self.config.node.is_center() {
             return;
         }
-        for (&command, held) in self.bundles.list_entries_mut() {
+        for target in self.bundles.select_targets(|summary| summary.min_not_after < now) {
+            self.report_target_expiries(now, target);
+        }
+    }
+
+    fn report_target_expiries(&mut self, now: MissionTime, target: NodeId) {
+        for (&command, held) in self.bundles.list_target_entries_mut(target) {
             let order = held.get_order();
             if now <= order.not_after {
                 continue;
@@ -193,8 +199,10 @@ impl Courier {
 
     /// After a step back of this node's clock, moves the arrival times of bundles to `now`, so that they become overdue.
     fn clamp_bundle_times(&mut self, now: MissionTime) {
-        for (_, held) in self.bundles.list_entries_mut().filter(|(_, held)| held.received_at > now) {
-            held.received_at = now;
+        for target in self.bundles.select_targets(|summary| summary.max_received_at > now) {
+            self.bundles
+                .list_target_entries_mut(target)
+                .for_each(|(_, held)| held.received_at = held.received_at.min(now));
             self.is_dirty = true;
         }
     }

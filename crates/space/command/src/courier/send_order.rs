@@ -128,6 +128,9 @@ impl Courier {
         session: &mut CourierSession,
         target: NodeId,
     ) -> Vec<(Rank, Position, Item)> {
+        if target == self.config.node && !self.bundles.has_any_load(target) {
+            return Vec::new();
+        }
         let withheld = self.list_withheld_commands(session, target);
         let missing =
             self.bundles.list_target_entries(target).filter(|(_, held)| !session.known.contains(&held.exchange_tag));

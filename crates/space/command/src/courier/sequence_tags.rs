@@ -5,8 +5,9 @@
 use super::Tag;
 use crate::HOUR_MS;
 use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashMap;
 use orbital_protocol::*;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 
 /// An inventory lists a command for some time after its end.
 const RETENTION_MS: u64 = 24 * HOUR_MS;
@@ -34,7 +35,7 @@ pub struct SequenceTags {
 
 impl SequenceTags {
     pub fn new(max_sequence_count: usize) -> Self {
-        Self { max_sequence_count, sequences: BTreeMap::new(), positions: HashMap::new() }
+        Self { max_sequence_count, sequences: BTreeMap::new(), positions: HashMap::default() }
     }
 
     /// Records the verified command `signed`, whose order has `tag`, if it is part of a sequence.
@@ -61,13 +62,15 @@ impl SequenceTags {
 
     /// Removes the tags of members from `tags`, and returns them as masks.
     pub fn extract_masks(&self, tags: &mut Vec<Tag>) -> Vec<SequenceMask> {
-        let mut masks = BTreeMap::<Tag, u64>::new();
+        let mut masks = HashMap::<Tag, u64>::default();
         tags.retain(|tag| {
             let Some(&(sequence, index)) = self.positions.get(tag) else { return true };
             *masks.entry(sequence).or_default() |= 1 << index;
             false
         });
-        masks.into_iter().map(|(sequence, members)| SequenceMask { sequence, members }).collect()
+        let mut masks = Vec::from_iter(masks.into_iter().map(|(sequence, members)| SequenceMask { sequence, members }));
+        masks.sort_unstable_by_key(|mask| mask.sequence);
+        masks
     }
 
     pub fn list_member_tags(&self, mask: SequenceMask) -> impl Iterator<Item = Tag> {

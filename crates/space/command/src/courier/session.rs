@@ -9,7 +9,7 @@ use super::inventory::INVENTORY_INTERVAL_MS;
 use super::message::Payload;
 use super::queue::{Item, QueuedCommand, Rank, SendQueue};
 use super::routing::CarrierRoutes;
-use super::{Courier, CourierMessage, Event, ForwardedReport, Priority, Share, Tag};
+use super::{Courier, CourierMessage, Event, ForwardedReport, Priority, Share, Tag, TagSet};
 use crate::{Blob, CHUNK_BYTES};
 use orbital_protocol::*;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -69,11 +69,11 @@ pub struct CourierSession {
     pub(super) is_return_due: bool,
     is_head_due: bool,
     /// What the peer has listed in its last inventory.
-    pub(super) inventory: BTreeSet<Tag>,
+    pub(super) inventory: TagSet,
     /// What the peer has listed, sent or been sent.
-    pub(super) known: BTreeSet<Tag>,
+    pub(super) known: TagSet,
     /// The commands of sequences for this satellite that it has first got from the peer, since its last inventory.
-    pub(super) received_commands: BTreeSet<Tag>,
+    pub(super) received_commands: TagSet,
     /// The peer's requests. A count decreases with each chunk sent.
     blob_requests: Vec<(BlobId, u32)>,
     /// Each blob of the last [`CourierMessage::BlobRequests`], and whether its count was 0.

@@ -58,12 +58,17 @@ impl ShareUsage {
     }
 
     fn is_exhausted(&self, share: Share) -> bool {
-        let max_size = self.capacity.saturating_sub(self.total_size).max(self.capacity / MIN_SHARE_DIVISOR);
-        self.sizes.get(&share).is_some_and(|size| *size >= max_size)
+        self.sizes.get(&share).is_some_and(|size| *size >= self.get_max_share_size())
+    }
+
+    fn get_max_share_size(&self) -> usize {
+        self.capacity.saturating_sub(self.total_size).max(self.capacity / MIN_SHARE_DIVISOR)
     }
 
     pub fn list_exhausted_shares(&self) -> impl Iterator<Item = Share> + '_ {
-        self.sizes.keys().copied().filter(|share| self.is_exhausted(*share))
+        let max_size = self.get_max_share_size();
+        let sizes = self.sizes.iter().take_while(move |_| self.total_size >= max_size);
+        sizes.filter(move |(_, size)| **size >= max_size).map(|(share, _)| *share)
     }
 }
 

@@ -1,7 +1,7 @@
 //! The commands that a limit keeps from their gates, as far as a gateway can tell.
 
 use super::session::CourierSession;
-use super::{Courier, Tag};
+use super::{Courier, TagSet};
 use orbital_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -67,7 +67,7 @@ impl Courier {
         self.stalls.displaced_loads.insert(peer, loads.map(|(command, _)| *command).collect());
     }
 
-    pub(super) fn record_listed_commands(&mut self, peer: NodeId, inventory: &BTreeSet<Tag>) {
+    pub(super) fn record_listed_commands(&mut self, peer: NodeId, inventory: &TagSet) {
         if !self.config.node.is_center() {
             return;
         }

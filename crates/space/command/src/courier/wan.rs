@@ -30,10 +30,10 @@ impl Courier {
         self.last_refreshed_gateway = next.map_or(self.last_refreshed_gateway, |(peer, _)| *peer);
         let is_large = self.root.registry.committee.is_large();
         for (peer, session) in &mut self.sessions {
-            let is_skipped = is_large && session.kind == SessionKind::Wan && *peer != self.last_refreshed_gateway;
-            session.refresh_knowledge(now, !is_skipped);
+            let takes_turns = is_large && session.kind == SessionKind::Wan;
+            session.refresh_knowledge(now, !takes_turns || *peer == self.last_refreshed_gateway);
             // Time alone adds nothing to the queue of a WAN session.
-            if is_skipped && session.queue_revision == Some(previous_revision) {
+            if takes_turns && session.queue_revision == Some(previous_revision) {
                 session.queue_revision = Some(self.changes.get_revision());
             }
         }
