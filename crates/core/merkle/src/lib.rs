@@ -16,8 +16,8 @@ pub use hash::{Hash, hash_children, hash_leaf};
 pub use memory::MemoryTree;
 pub use multiproof::{merge_inclusion_proofs, split_multiproof};
 pub use proof::{
-    PrefixProof, RangeProof, compute_inclusion_root, compute_root, prove_consistency, prove_inclusion,
-    verify_consistency, verify_inclusion,
+    PrefixProof, RangeProof, compute_inclusion_root, compute_root, extend_inclusion_proof, prove_consistency,
+    prove_inclusion, verify_consistency, verify_inclusion,
 };
 pub use range::{CompactRange, HashedRange};
 

@@ -20,6 +20,25 @@ pub fn prove_inclusion(
     read_nodes(source, list_siblings(0, index, tree_size))
 }
 
+/// Returns the inclusion proof of `index` at `new_size`, given `old_proof` at `old_size`. It reads from `source` only right
+/// children that end above `old_size`, and the subtrees of the frontier at `new_size`.
+pub fn extend_inclusion_proof(
+    source: &(impl NodeSource + ?Sized),
+    index: u64,
+    old_size: u64,
+    old_proof: &[Hash],
+    new_size: u64,
+) -> Result<Vec<Hash>, MerkleError> {
+    check_index(index, old_size.min(new_size))?;
+    check_hash_count(old_proof, list_siblings(0, index, old_size).count())?;
+    let old_siblings = Vec::from_iter(list_siblings(0, index, old_size));
+    let read_sibling = |leaves: Range<u64>| match old_siblings.iter().position(|old| *old == leaves) {
+        Some(position) => Ok(old_proof[position]),
+        None => Ok(CompactRange::read(source, leaves.start, leaves.end)?.fold_hashes()),
+    };
+    list_siblings(0, index, new_size).map(read_sibling).collect()
+}
+
 /// Returns the root that `proof` yields for `leaf_hash` at `index`.
 pub fn compute_inclusion_root(
     leaf_hash: Hash,

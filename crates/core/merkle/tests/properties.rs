@@ -34,6 +34,14 @@ proptest! {
     #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..ProptestConfig::default() })]
 
     #[test]
+    fn extend_inclusion_proof_to_a_larger_tree((index, last_old_index, size) in generate_sizes()) {
+        let tree: MemoryTree = list_leaves(size).into_iter().collect();
+        let old_proof = prove_inclusion(&tree, index, last_old_index + 1).unwrap();
+        let proof = extend_inclusion_proof(&tree, index, last_old_index + 1, &old_proof, size);
+        prop_assert_eq!(proof, prove_inclusion(&tree, index, size));
+    }
+
+    #[test]
     fn pass_independent_verifier((index, last_old_index, size) in generate_sizes()) {
         let leaves = list_leaves(size);
         let tree: MemoryTree = leaves.iter().copied().collect();

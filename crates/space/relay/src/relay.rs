@@ -7,7 +7,7 @@ use crate::{
     Briefings, MESSAGE_FORMAT_VERSION, NodeEvent, NodeSetup, PassMessage, Plans, Radio, RecordName, Records,
     StoredState, Transmit, Write,
 };
-use orbital_command::courier::{self, Barrier, Briefing, Courier, CourierConfig, CourierStateV1, Urgency};
+use orbital_command::courier::{self, Barrier, Briefing, Courier, CourierConfig, CourierStateV1, SharedHeads, Urgency};
 use orbital_command::{BlobRecord, StoredBlobs};
 use orbital_contact_plan::ContactPlan;
 use orbital_link::{Event, MAX_MESSAGE_SIZE};
@@ -49,6 +49,8 @@ pub struct Relay {
     protocols: Protocols,
     /// That of the last [`NodeEvent::Witnessed`].
     witnessed_block: Option<Arc<WitnessedBlock>>,
+    /// On a gateway: the newest block whose anchors the courier has.
+    recorded_tip: Option<BlockId>,
     /// The final head that the courier and the radio know, and its state.
     snapshot: Arc<RootSnapshot>,
     root: Arc<RootState>,
@@ -92,7 +94,8 @@ impl Relay {
             None => StoredBlobs::from_records(&records.take_blob_records()),
         };
         let cancellations = records.take_record(RecordName::Cancellations).unwrap_or_default();
-        let courier = Courier::new(now, courier_config, root.clone(), stored, cancellations, blobs);
+        let mut courier = Courier::new(now, courier_config, root.clone(), stored, cancellations, blobs);
+        courier.set_heads(replica.get_snapshot().clone(), None);
         let plans = Plans::new(
             now,
             setup.node,
@@ -104,6 +107,7 @@ impl Relay {
         pruned_anchors.follow_head(&root);
         Self {
             witnessed_block: None,
+            recorded_tip: None,
             radio: Radio::from_head(&setup, replica.get_snapshot()),
             snapshot: replica.get_snapshot().clone(),
             protocols: Protocols {
@@ -296,6 +300,7 @@ impl Relay {
         self.last_time = now;
         self.protocols.courier.handle_timeout(now);
         self.follow_head(now);
+        self.record_anchors();
         let certificates = self.protocols.replica.take_pruned_certificates();
         // A gateway shows each pending anchor to the validators.
         if self.setup.node.is_satellite() {
@@ -456,6 +461,7 @@ impl Relay {
             self.witnessed_block = Some(block.clone());
             let BlockId { committee_epoch, height, hash, .. } = block.head.header.compute_id();
             self.events.push(NodeEvent::Witnessed { time: now, committee_epoch, height, hash });
+            self.protocols.courier.set_heads(self.snapshot.clone(), self.witnessed_block.clone());
         }
         if Arc::ptr_eq(&self.snapshot, replica.get_snapshot()) {
             return;
@@ -471,6 +477,18 @@ impl Relay {
         self.radio.set_head(&self.snapshot);
         self.protocols.pruned_anchors.follow_head(&self.root);
         self.protocols.courier.set_root_state(now, self.root.clone());
+        self.protocols.courier.set_heads(self.snapshot.clone(), self.witnessed_block.clone());
+    }
+
+    /// Only the gateways of a large fleet have direct passes, which need the anchors.
+    fn record_anchors(&mut self) {
+        let Protocols { replica, courier, .. } = &mut self.protocols;
+        if self.setup.node.is_center() && replica.is_fleet_large() {
+            let known_block = self.recorded_tip.replace(replica.get_tip().id);
+            replica
+                .list_anchors_after(known_block)
+                .for_each(|(frontier, anchor)| courier.record_anchor(frontier, anchor));
+        }
     }
 
     /// Tells each layer whether the session with `peer` is a ground pass of a satellite that is no carrier.
@@ -542,10 +560,19 @@ impl Protocols {
         self.courier.set_pass_budget(peer, traffic.get_remaining_bytes(satellite_count));
         let is_at_limit = traffic.is_at_limit(satellite_count);
         self.courier.set_pass_limit(peer, is_at_limit);
-        let urgency = if is_at_limit || traffic.is_courier_turn() { Urgency::Normal } else { Urgency::Immediate };
+        // In a direct pass, the courier's proofs are shorter once the satellite has this node's heads.
+        let is_direct = !is_silent && self.replica.is_pass_direct(peer);
+        let [final_height, witnessed_height] =
+            if is_direct { self.replica.find_shared_heights(peer) } else { [None; 2] };
+        self.courier.set_shared_heads(peer, SharedHeads { final_height, witnessed_height });
+        let awaits_witnessed_block =
+            is_direct && witnessed_height.is_none() && self.replica.get_witnessed_block().is_some();
+        let is_courier_turn = is_at_limit || traffic.is_courier_turn(awaits_witnessed_block);
+        let urgency = if is_courier_turn { Urgency::Normal } else { Urgency::Immediate };
+        let fallback_urgency = if is_direct && self.replica.awaits_summary(peer) { urgency } else { Urgency::Normal };
         let message = (self.courier.poll_message(now, peer, urgency).map(PassMessage::Courier))
             .or_else(|| has_root_traffic.then(|| self.replica.poll_message(now, peer).map(PassMessage::Root))?)
-            .or_else(|| self.courier.poll_message(now, peer, Urgency::Normal).map(PassMessage::Courier))
+            .or_else(|| self.courier.poll_message(now, peer, fallback_urgency).map(PassMessage::Courier))
             .or_else(|| if is_at_limit { None } else { self.poll_background_message(now, peer) })?;
         self.traffic.get_mut(&peer)?.record_message(&message);
         Some(message)

@@ -6,6 +6,8 @@ use orbital_root::{BudgetState, Message};
 
 /// Root traffic has a pass to itself for this many bytes, so that the gate verifies commands under the newest head.
 const ROOT_HEAD_START_BYTES: usize = 16 * 1024;
+/// The same in a direct pass, until the satellite has the witnessed block. No burn under its certificate starts without it.
+const WITNESSED_HEAD_START_BYTES: usize = 96 * 1024;
 /// After that, it gets this many bytes per byte of the courier while both have something to send.
 const ROOT_WEIGHT: usize = 3;
 /// Once its frames have this many bytes, a pass carries nothing that another pass can replace. This is a seventh of
@@ -56,8 +58,9 @@ impl Traffic {
         }
     }
 
-    pub fn is_courier_turn(&self) -> bool {
-        self.root_bytes >= ROOT_HEAD_START_BYTES + ROOT_WEIGHT * self.courier_bytes
+    pub fn is_courier_turn(&self, awaits_witnessed_block: bool) -> bool {
+        let head_start_bytes = if awaits_witnessed_block { WITNESSED_HEAD_START_BYTES } else { ROOT_HEAD_START_BYTES };
+        self.root_bytes >= head_start_bytes + ROOT_WEIGHT * self.courier_bytes
     }
 
     pub fn record_frame(&mut self, frame_size: usize) {

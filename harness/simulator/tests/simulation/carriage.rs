@@ -87,3 +87,25 @@ fn command_a_satellite_without_a_transmitter_and_send_no_blocks_to_a_dead_one() 
     assert_eq!(list_statuses(&report), [Executed]);
     assert!(report.pass_bytes.p99 < 25_000.0, "{:?}", report.pass_bytes);
 }
+
+/// The target has no pass from before the burn's issue until long after its root proof.
+#[test]
+fn prove_a_burn_against_the_head_that_its_direct_pass_delivers() {
+    for (finality, pass_hour) in [(FinalityMode::TwoPhase, 5.0), (FinalityMode::Endorsed, 3.0)] {
+        let mut scenario = create_large_scenario(SATELLITE_COUNT, 6, &[(1.2, CENTERS[0], TARGET)], |_, _| CENTERS[0]);
+        scenario.finality = finality;
+        scenario.commands[0].execute_time = Some(convert_hours(5.9));
+        let gap = convert_hours(1.0)..convert_hours(pass_hour);
+        scenario.actual = scenario.plan.filter_contacts(|contact| {
+            ![contact.sender, contact.receiver].contains(&NodeId(TARGET)) || !gap.contains(&contact.start)
+        });
+        let mut simulation = Simulation::new(&scenario, &SimulationOptions::default());
+        simulation.run_to_hour(pass_hour + 0.3);
+        let [original, rebased] = [CENTERS[0], NodeId(TARGET)].map(|node| {
+            let mut bundles = simulation.get_relay(node).unwrap().get_courier().list_bundles(NodeId(TARGET));
+            bundles.next().expect("the node holds the burn").1.get_checkpoint().size
+        });
+        assert!(original < rebased, "{finality:?}: the target has the proof of the validators, at size {original}");
+        assert_eq!(list_statuses(&simulation.finish_without_violation()), [Executed]);
+    }
+}

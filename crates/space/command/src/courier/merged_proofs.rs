@@ -5,6 +5,7 @@
 //! the request makes them log those links again, side by side, and one path then proves all of them.
 
 use super::report::ReportInclusion;
+use super::session::CourierSession;
 use super::{Courier, CourierMessage, Tag};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_merkle::{merge_inclusion_proofs, split_multiproof};
@@ -27,6 +28,7 @@ impl Courier {
     pub(super) fn create_proof_message(
         &self,
         peer: NodeId,
+        session: &CourierSession,
         record: Arc<RecordProof>,
         mut inclusions: Vec<ReportInclusion>,
     ) -> CourierMessage {
@@ -34,18 +36,13 @@ impl Courier {
             && inclusions.iter().all(|inclusion| inclusion.satellite == peer)
         {
             inclusions.sort_by_key(|inclusion| inclusion.index);
-            let paths = Vec::from_iter(inclusions.iter().map(|inclusion| (inclusion.index, &inclusion.path[..])));
-            if let Ok(hashes) = merge_inclusion_proofs(record.record.checkpoint.size, &paths) {
-                let locate_link = |&ReportInclusion { key, leaf_header, index, .. }: &ReportInclusion| LinkLocation {
-                    tag: key.tag,
-                    leaf_header,
-                    index,
-                };
-                return CourierMessage::MergedProofs {
-                    record,
-                    links: inclusions.iter().map(locate_link).collect(),
-                    hashes,
-                };
+            if let Some((anchor, rebased)) = self.rebase_inclusions(session, &record.record.checkpoint, &inclusions)
+                && let Some((links, hashes)) = merge_inclusions(anchor.size, &rebased)
+            {
+                return CourierMessage::RebasedProofs { anchor, links, hashes };
+            }
+            if let Some((links, hashes)) = merge_inclusions(record.record.checkpoint.size, &inclusions) {
+                return CourierMessage::MergedProofs { record, links, hashes };
             }
         }
         CourierMessage::Proofs { record, inclusions }
@@ -85,4 +82,15 @@ impl Courier {
             Err(error) => self.record_failure(peer, &error),
         }
     }
+}
+
+/// `inclusions` must be in log order.
+fn merge_inclusions(tree_size: u64, inclusions: &[ReportInclusion]) -> Option<(Vec<LinkLocation>, Vec<Hash>)> {
+    let paths = Vec::from_iter(inclusions.iter().map(|inclusion| (inclusion.index, &inclusion.path[..])));
+    let locate_link = |&ReportInclusion { key, leaf_header, index, .. }: &ReportInclusion| LinkLocation {
+        tag: key.tag,
+        leaf_header,
+        index,
+    };
+    Some((inclusions.iter().map(locate_link).collect(), merge_inclusion_proofs(tree_size, &paths).ok()?))
 }

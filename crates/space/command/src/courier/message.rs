@@ -2,6 +2,7 @@
 
 use super::abridged_links::AbridgedLink;
 use super::barrier::Barrier;
+use super::head_proofs::AnchorName;
 use super::merged_proofs::LinkLocation;
 use super::report::{Report, ReportInclusion};
 use super::sequence_tags::SequenceMask;
@@ -77,7 +78,7 @@ impl ForwardedReport {
     }
 }
 
-/// Every message but an inventory, its scope, a list of requests or a manifest verifies on its own.
+/// Every message but an inventory, its scope, a list of requests, a manifest or a rebased one verifies on its own.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum CourierMessage {
     /// Opens a session: what the sender does not need, and its requests for proofs. `is_starting` asks for
@@ -143,6 +144,19 @@ pub enum CourierMessage {
         is_starting: bool,
     },
     AbridgedLink(Box<AbridgedLink>),
+    /// Like [`Self::Bundles`], with paths to an anchor in a head of the recipient.
+    RebasedBundles {
+        anchor: AnchorName,
+        leaves: Vec<IncludedLeaf>,
+    },
+    /// Like [`Self::MergedProofs`], with paths to an anchor in the recipient's final head.
+    RebasedProofs {
+        anchor: AnchorName,
+        links: Vec<LinkLocation>,
+        hashes: Vec<Hash>,
+    },
+    /// The sender lacked the anchor of a rebased message, and needs all such messages of this session with their own heads.
+    AnchorUnknown,
 }
 
 /// The messages that can start a command.
@@ -153,6 +167,7 @@ pub enum Payload {
     Bundles { finality: CommandFinality, leaves: Vec<IncludedLeaf> },
     Chunk { blob: BlobId, index: u32, chunk: Arc<Chunk> },
     Sequence { finality: CommandFinality, commands: PackedCommands },
+    RebasedBundles { anchor: AnchorName, leaves: Vec<IncludedLeaf> },
 }
 
 impl From<Payload> for CourierMessage {
@@ -162,6 +177,7 @@ impl From<Payload> for CourierMessage {
             Payload::Reports(reports) => Self::Reports(reports),
             Payload::Bundles { finality, leaves } => Self::Bundles { finality, leaves },
             Payload::Chunk { blob, index, chunk } => Self::Chunk { blob, index, chunk },
+            Payload::RebasedBundles { anchor, leaves } => Self::RebasedBundles { anchor, leaves },
             Payload::Sequence { finality, commands } => Self::Sequence { finality, commands },
         }
     }

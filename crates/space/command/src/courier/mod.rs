@@ -21,6 +21,7 @@ mod deferred;
 mod due_times;
 mod eviction;
 mod exchange;
+mod head_proofs;
 mod image_order;
 mod intake;
 mod inventory;
@@ -54,6 +55,7 @@ pub use bundles::Priority;
 pub use cancellation_store::is_cancellation;
 pub use chain::{ChainConfig, OutcomeChainState};
 pub use deferred::Source;
+pub use head_proofs::{AnchorName, SharedHeads};
 pub use merged_proofs::LinkLocation;
 pub use message::{CourierMessage, ForwardedReport, Payload, Tag};
 pub use report::{Report, ReportInclusion, ReportKey, get_required_center_count};
@@ -70,6 +72,7 @@ use cancellation_store::CancellationStore;
 use carriage::OverdueSatellites;
 use changes::ChangeLog;
 use eviction::Eviction;
+use head_proofs::HeadProofs;
 use image_order::ImageStore;
 use intake::Deferred;
 use message::TagSet;
@@ -191,6 +194,7 @@ pub struct Courier {
     bundles: BundleStore,
     sequence_tags: SequenceTags,
     outcomes: OutcomeStore,
+    head_proofs: HeadProofs,
     images: ImageStore,
     deferred: Deferred,
     eviction: Eviction,
@@ -241,6 +245,7 @@ impl Courier {
             sequence_tags: SequenceTags::new(limits.sequence_count),
             outcomes: OutcomeStore { reports: stored.reports, has_returned_outcomes: is_gateway, ..Default::default() },
             images: ImageStore::new(BlobStore::new(&limits, blobs, stored.uploads, stored.suffix.announced_loads)),
+            head_proofs: HeadProofs::default(),
             deferred: Deferred::default(),
             eviction: Eviction::default(),
             stalls: Stalls::default(),
@@ -386,6 +391,17 @@ impl Courier {
                 Ok(leaves) => self.handle_message(now, peer, CourierMessage::Bundles { finality, leaves }, is_fresh),
                 Err(error) => self.record_failure(peer, &error),
             },
+            CourierMessage::RebasedBundles { anchor, leaves } => {
+                if let Some(finality) = self.prove_anchor(peer, anchor, true).map(CommandFinality::RootFinal) {
+                    self.handle_message(now, peer, CourierMessage::Bundles { finality, leaves }, is_fresh);
+                }
+            }
+            CourierMessage::RebasedProofs { anchor, links, hashes } => {
+                if let Some(record) = self.prove_anchor(peer, anchor, false) {
+                    self.handle_merged_proofs(peer, &record, &links, &hashes);
+                }
+            }
+            CourierMessage::AnchorUnknown => self.handle_unknown_anchor(peer),
             CourierMessage::Manifest { target, tags } => self.handle_manifest(peer, target, &tags),
             CourierMessage::Guarded { barriers, payload } => {
                 if barriers.into_iter().all(|barrier| self.check_barrier(now, peer, barrier)) {

@@ -4,6 +4,7 @@ use super::backoff::PassHistory;
 use super::barrier::{Barrier, ReceivedManifest};
 use super::blobs::MAX_UPLOAD_COUNT;
 use super::bundles::HeldBundle;
+use super::head_proofs::SharedHeads;
 use super::intake::FailureKind;
 use super::inventory::INVENTORY_INTERVAL_MS;
 use super::message::Payload;
@@ -74,6 +75,11 @@ pub struct CourierSession {
     pub(super) known: TagSet,
     /// The commands of sequences for this satellite that it has first got from the peer, since its last inventory.
     pub(super) received_commands: TagSet,
+    pub(super) shared_heads: SharedHeads,
+    /// The bundles and proofs that were sent against one of those heads.
+    pub(super) rebased_tags: TagSet,
+    /// One end has sent [`CourierMessage::AnchorUnknown`].
+    pub(super) has_unknown_anchor: bool,
     /// The peer's requests. A count decreases with each chunk sent.
     blob_requests: Vec<(BlobId, u32)>,
     /// Each blob of the last [`CourierMessage::BlobRequests`], and whether its count was 0.
@@ -127,6 +133,7 @@ impl CourierSession {
     /// Lets the session send everything again that the peer has not listed.
     pub(super) fn forget_sent_items(&mut self) {
         self.known.clone_from(&self.inventory);
+        self.rebased_tags.clear();
         self.barriers.clear();
     }
 
@@ -431,6 +438,7 @@ impl Courier {
         let mut reports = Vec::new();
         let mut inclusions = Vec::new();
         let mut operations = Vec::new();
+        let mut tags = Vec::new();
         for queued in &batch {
             let tag = match &queued.item {
                 Item::Cancellation { id, tag, operator, bundle, .. } => {
@@ -450,7 +458,7 @@ impl Courier {
                         let share = self.get_command_share(id);
                         self.report_uplink(now, peer, *id, bundle.get_checkpoint().log.center, share);
                         bundles.push(&**bundle);
-                        session.known.insert(*tag);
+                        tags.push(*tag);
                     }
                     continue;
                 }
@@ -471,20 +479,29 @@ impl Courier {
                     proof.get_tag()
                 }
             };
-            session.known.insert(tag);
+            tags.push(tag);
         }
+        session.known.extend(&tags);
         let guarded_target = batch[0].is_guarded.then_some(batch[0].satellite);
         match &batch[0].item {
             Item::Cancellation { .. } => {
                 session.release_targets(batch.iter().map(|queued| queued.satellite).collect());
                 session.outgoing.extend(CourierMessage::from_bundles(bundles));
             }
-            Item::Bundle { .. } => self.send_payload(session, guarded_target, Payload::from_bundles(bundles)?),
+            Item::Bundle { .. } => {
+                let rebased = self.rebase_bundles(session, &bundles);
+                session.rebased_tags.extend(tags.iter().filter(|_| rebased.is_some()));
+                self.send_payload(session, guarded_target, rebased.or_else(|| Payload::from_bundles(bundles))?);
+            }
             Item::Report { .. } if reports.is_empty() => {}
             Item::Report { .. } => self.send_payload(session, guarded_target, Payload::Reports(reports)),
             Item::KeyOperation { .. } => session.outgoing.push_back(CourierMessage::KeyOperations(operations)),
             Item::Proof(proof) => {
-                session.outgoing.push_back(self.create_proof_message(peer, proof.record.clone(), inclusions));
+                let message = self.create_proof_message(peer, session, proof.record.clone(), inclusions);
+                session
+                    .rebased_tags
+                    .extend(tags.iter().filter(|_| matches!(message, CourierMessage::RebasedProofs { .. })));
+                session.outgoing.push_back(message);
             }
         }
         if batch[0].rank.is_carriage() {

@@ -88,7 +88,7 @@ fn create_successor(order: CommandOrder, predecessor: &CommandOrder) -> CommandO
     CommandOrder { predecessor: Some(predecessor.compute_id()), ..order }
 }
 
-fn deliver_messages(receiver: &mut Courier, sender: NodeId, messages: &[CourierMessage]) {
+pub fn deliver_messages(receiver: &mut Courier, sender: NodeId, messages: &[CourierMessage]) {
     messages.iter().for_each(|message| receiver.handle_message(START, sender, message.clone(), true));
 }
 

@@ -9,6 +9,7 @@ mod endorse;
 mod jump;
 mod monitor;
 mod pacing;
+mod peer_heads;
 mod plain_witness;
 mod probe;
 mod propose;
