@@ -9,6 +9,9 @@ goes to a carrier only until two gateways have it, or if the carrier lists its c
 
 **Fix.** A link also goes to a carrier that lists the cancellation which it names.
 
-**Cost.** One link per waiting cancellation and carrier, every 6 hours. Carriers get only a satellite's newest 64 links, so after that many the command needs a ground pass.
+**Cost.** One link per waiting cancellation and carrier, every 6 hours.
 
-**Test.** `deliver_cancelled_command_through_a_carrier_that_lost_the_request` in `orbital-command`. `end_every_command_through_a_carrier_in_many_seeds` runs the seeds 4000 to 6999.
+**Behind 64 later links.** A carrier got only a satellite's newest 64 links, so the request was lost again behind that many. Each node now keeps, lists and offers the first and the last link about each cancellation
+that it stores, besides those 64. The quota of cancellations bounds them. A larger window would only have moved the limit.
+
+**Test.** `deliver_cancelled_command_through_a_carrier_that_lost_the_request` and `carry_the_request_for_a_cancelled_command_behind_any_number_of_later_links` in `orbital-command`. `end_every_command_through_a_carrier_in_many_seeds` runs the seeds 4000 to 6999.

@@ -2,12 +2,13 @@
 
 use super::bundles::MAX_BUNDLE_BYTES;
 use super::cancellation_store::{Authority, HeldCancellation};
+use super::outcome_store::StoreId;
 use super::retention::{MAINTENANCE_INTERVAL_MS, is_past_grace};
 use super::session::CourierSession;
-use super::{BundleError, Courier, Event, Source, Tag};
+use super::{BundleError, Courier, Event, ReportKey, Source, Tag};
 use crate::gate::get_command;
 use orbital_protocol::*;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 impl Courier {
@@ -91,6 +92,19 @@ impl Courier {
             (is_listed || self.outcomes.find_copy_kind(held.id, held.get_command()).is_some())
                 && self.has_authority(held, signed)
         })
+    }
+
+    /// Lists the links in the store `id` on which [`Self::is_evidence_due`] depends: for each stored cancellation the first, which
+    /// has its copy, and the last. They travel and stay as long as the cancellation, however many links follow them.
+    pub(super) fn list_evidence_requests(&self, id: StoreId) -> BTreeSet<ReportKey> {
+        let Some(store) = self.outcomes.reports.get(&id).filter(|_| !id.is_key_replaced) else {
+            return BTreeSet::new();
+        };
+        let list_keys = |held: &HeldCancellation| {
+            let mut keys = store.list_command_reports(held.id).map(|report| report.key);
+            [keys.next(), keys.last()].into_iter().flatten()
+        };
+        self.cancellations.list_active(id.satellite).flat_map(list_keys).collect()
     }
 
     /// Verifies the stored cancellations again, after a change of the registry or the key history.

@@ -45,10 +45,12 @@ impl Courier {
             let is_offered_by_signer = id.satellite == peer && node.is_center();
             // The peer returns every outcome of a starting satellite that this list omits.
             let is_starting = id.satellite == node && !self.outcomes.has_returned_outcomes;
+            let pinned_keys = self.list_evidence_requests(*id);
             let is_listed = |held: &&HeldReport| {
                 let is_unlisted = is_complete && id.satellite == node && !held.listed_by.contains(&peer);
                 is_offered_by_signer
                     || held.is_circulating(now)
+                    || pinned_keys.contains(&held.key)
                     || ((is_starting || is_unlisted) && held.report.is_some())
             };
             let is_carrier = peer.is_satellite() && !is_offered_by_signer && !is_starting;
@@ -90,7 +92,7 @@ impl Courier {
             StoreId::for_all_keys(satellite).into_iter().filter(|_| satellite == peer || !self.is_retired_peer(peer));
         for (id, store) in ids.filter_map(|id| Some((id, self.outcomes.reports.get(&id)?))) {
             let is_own = id.satellite == self.config.node;
-            let window = peer.is_satellite().then(|| store.compute_window(now));
+            let window = peer.is_satellite().then(|| store.compute_window(now, &self.list_evidence_requests(id)));
             let requested_keys: BTreeSet<_> = store.list_requested_keys(now).collect();
             for held in store.get_reports().values().filter(|held| !known.contains(&held.key.tag)) {
                 let lifetime_ms = held.forward_until.get_ms_since(now);

@@ -48,8 +48,7 @@ impl OutcomeStore {
     }
 
     pub fn find_report(&self, report: &Report) -> Option<&HeldReport> {
-        let key = report.compute_key();
-        self.list_stores(report.get_satellite()).find_map(|store| store.get_reports().get(&key))
+        self.list_stores(report.get_satellite()).find_map(|store| store.find_report(report))
     }
 
     /// Returns whether `satellite` has signed an outcome of `command` in any boot.

@@ -6,7 +6,7 @@
 use super::chain::{MAX_CHAIN_BYTES, MIN_LINK_CHARGE_BYTES};
 use super::outcome_store::StoreId;
 use super::report::{Report, ReportKey, ReportProof};
-use super::{FORWARDING_PERIOD_MS, REQUEST_WINDOW_SIZE, RETENTION_MS, Share};
+use super::{FORWARDING_PERIOD_MS, REQUEST_WINDOW_SIZE, RETENTION_MS, Share, Tag};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
@@ -159,6 +159,20 @@ impl ReportStore {
         &self.reports
     }
 
+    /// Compares contents where it can, which is faster than hashing `report`.
+    pub fn find_report(&self, report: &Report) -> Option<&HeldReport> {
+        let Some(link) = report.get_link() else { return self.reports.get(&report.compute_key()) };
+        let [first, last] = [0, u64::MAX].map(|tag| ReportKey {
+            position: Some((link.incarnation, link.sequence)),
+            time: link.time,
+            tag: Tag(tag),
+        });
+        self.reports.range(first..=last).map(|(_, held)| held).find(|held| match &held.report {
+            Some(content) => **content == *report,
+            None => held.key.tag == Tag::from_report(report),
+        })
+    }
+
     pub fn get_report_mut(&mut self, key: ReportKey) -> Option<&mut HeldReport> {
         self.reports.get_mut(&key)
     }
@@ -230,8 +244,8 @@ impl ReportStore {
         })
     }
 
-    /// Returns the keys of the reports that other satellites carry: the requested ones, then the newest.
-    pub fn compute_window(&self, now: MissionTime) -> BTreeSet<ReportKey> {
+    /// Returns the keys of the reports that other satellites carry: the requested ones, then the newest, and `pinned_keys` besides.
+    pub fn compute_window(&self, now: MissionTime, pinned_keys: &BTreeSet<ReportKey>) -> BTreeSet<ReportKey> {
         let mut window: BTreeSet<_> = self.list_requested_keys(now).collect();
         for held in self.reports.values().rev().filter(|held| held.is_circulating(now)) {
             if window.len() >= CARRIED_WINDOW_SIZE {
@@ -239,6 +253,7 @@ impl ReportStore {
             }
             window.insert(held.key);
         }
+        window.extend(pinned_keys);
         window
     }
 
@@ -296,15 +311,17 @@ impl ReportStore {
     }
 
     /// Enforces the bounds of `retention`. Returns whether anything was removed. `is_held`: the node has a bundle of the command.
+    /// The reports with `pinned_keys` stay whole.
     pub fn trim_reports(
         &mut self,
         now: MissionTime,
         retention: Retention,
+        pinned_keys: &BTreeSet<ReportKey>,
         is_held: impl Fn(CommandId) -> bool,
     ) -> bool {
         let kept = match retention {
-            Retention::Window => self.compute_window(now),
-            Retention::Full => self.reduce_settled_reports(now, is_held),
+            Retention::Window => self.compute_window(now, pinned_keys),
+            Retention::Full => self.reduce_settled_reports(now, pinned_keys, is_held),
         };
         !self.remove_reports(|held| !kept.contains(&held.key)).is_empty()
     }
@@ -321,7 +338,12 @@ impl ReportStore {
     }
 
     /// Frees the proofs and the oldest contents of settled reports. Returns the keys that are within the bounds.
-    fn reduce_settled_reports(&mut self, now: MissionTime, is_held: impl Fn(CommandId) -> bool) -> BTreeSet<ReportKey> {
+    fn reduce_settled_reports(
+        &mut self,
+        now: MissionTime,
+        pinned_keys: &BTreeSet<ReportKey>,
+        is_held: impl Fn(CommandId) -> bool,
+    ) -> BTreeSet<ReportKey> {
         let mut kept = Vec::new();
         let mut settled_count = 0;
         let mut settled_bytes = 0;
@@ -331,7 +353,7 @@ impl ReportStore {
                 settled_count += 1 + BATCHED_OUTCOME_WEIGHT * held.outcomes.len().saturating_sub(1);
                 settled_bytes += held.size;
                 held.proofs = Vec::new();
-                if settled_bytes > MAX_SETTLED_BYTES {
+                if settled_bytes > MAX_SETTLED_BYTES && !pinned_keys.contains(&held.key) {
                     held.report = None;
                 }
                 let has_held_command =
@@ -341,7 +363,9 @@ impl ReportStore {
                 unsettled_bytes += held.size.max(MIN_LINK_CHARGE_BYTES);
                 unsettled_bytes <= MAX_UNSETTLED_BYTES
             };
-            if is_within_bounds && now.get_ms_since(held.received_at) <= RETENTION_MS {
+            if (is_within_bounds && now.get_ms_since(held.received_at) <= RETENTION_MS)
+                || pinned_keys.contains(&held.key)
+            {
                 kept.push(held.key);
             }
         }

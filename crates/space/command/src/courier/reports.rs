@@ -125,8 +125,14 @@ impl Courier {
         let node = self.config.node;
         for id in satellites.into_iter().flat_map(StoreId::for_all_keys) {
             let retention = if node.is_center() || id.satellite == node { Retention::Full } else { Retention::Window };
+            let pinned_keys = self.list_evidence_requests(id);
             let is_held = |command| self.bundles.find_bundle(command).is_some();
-            if self.outcomes.reports.get_mut(&id).is_some_and(|store| store.trim_reports(now, retention, is_held)) {
+            if self
+                .outcomes
+                .reports
+                .get_mut(&id)
+                .is_some_and(|store| store.trim_reports(now, retention, &pinned_keys, is_held))
+            {
                 self.mark_reports_unsaved(id.satellite);
             }
         }

@@ -182,3 +182,32 @@ fn move_orders_from_a_record_of_release_a96668e5_to_the_cancellations() {
         assert_eq!(list_indexes_of_pass(&mut courier, TARGET), [order.index, burn.index][..expected_count]);
     }
 }
+
+#[test]
+fn carry_the_request_for_a_cancelled_command_behind_any_number_of_later_links() {
+    let mut ledger = create_ledger();
+    let burn = ledger.finalize_order(&create_burn(1));
+    let order = log_cancellation(&mut ledger, &create_burn(1), APPROVER);
+    let later_commands = Vec::from_iter((0..300).map(|nonce| ledger.log_order(&create_routine(nonce), &[OWNER])));
+    let mut gateway = create_filled_courier(&ledger, GATEWAY, &[&burn, &order]);
+    report_acceptances(
+        &ledger,
+        &mut gateway,
+        create_current_boot(),
+        &Vec::from_iter([&order].into_iter().chain(&later_commands)),
+    );
+    let mut carrier = create_filled_courier(&ledger, CARRIER, &[&burn, &order]);
+    for now in [START, from_hours(7)] {
+        carrier.open_session(now, GATEWAY, SessionKind::TwoWayPass);
+        gateway.open_session(now, CARRIER, SessionKind::TwoWayPass);
+        gateway.handle_message(now, CARRIER, carrier.poll_message(now, GATEWAY, Urgency::Normal).unwrap(), true);
+        while let Some(message) = gateway.poll_message(now, CARRIER, Urgency::Normal) {
+            carrier.handle_message(now, GATEWAY, message, true);
+        }
+        assert_eq!(
+            list_sent_indexes(&run_pass(&mut carrier, now, TARGET)).concat(),
+            [order.index, burn.index],
+            "{now}"
+        );
+    }
+}
