@@ -36,6 +36,7 @@ impl Accounting {
     /// names, so that no center can suppress or divert one.
     pub fn handle_courier_events(&mut self, now: MissionTime, relay: &mut Relay) -> Vec<ValidatorMessage> {
         let own_center = relay.get_setup().node;
+        let is_large = relay.get_replica().is_fleet_large();
         let mut messages = Vec::new();
         while let Some(event) = relay.get_courier_mut().poll_event() {
             match event {
@@ -46,8 +47,16 @@ impl Accounting {
                         self.outbox.queue_entry(center, Arc::new(Entry::Delivery(Box::new(delivery))), share);
                     }
                 }
-                Event::Report { report, share, .. } => {
-                    self.outbox.queue_entry(own_center, Arc::new(report.to_entry()), share);
+                Event::Report { report, share, peer, .. } => {
+                    let entry = Arc::new(report.to_entry());
+                    // The gateway of its downlink and that of its command's center log it at once.
+                    let is_redundant = peer.is_some_and(NodeId::is_center)
+                        && report.list_outcomes().iter().all(|outcome| outcome.center != own_center);
+                    if is_large && is_redundant {
+                        self.outbox.queue_deferred_entry(now, own_center, entry, share);
+                    } else {
+                        self.outbox.queue_entry(own_center, entry, share);
+                    }
                 }
                 Event::ChainHead(received) => {
                     let share = Share::Satellite(received.signed.head.satellite);

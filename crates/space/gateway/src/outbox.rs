@@ -27,6 +27,8 @@ const MAX_DELIVERY_BYTES: usize = 4 << 20;
 const MAX_REPORT_BYTES: usize = 16 << 20;
 /// Per peer. Copies use neither capacity, so that no other gateway can stop an uplink or a report.
 const MAX_COPY_COUNT: usize = 1024;
+/// See [`Outbox::queue_deferred_entry`]. A large fleet anchors every 20 minutes at most.
+const MAX_DEFERRAL_MS: u64 = 300_000;
 /// An entry moves to the next center once the root has advanced for this long without it. Each attempt doubles it.
 const FINALITY_TIMEOUT_MS: u64 = 24 * 3_600_000;
 const MAX_TIMEOUT_DOUBLING_COUNT: u32 = 3;
@@ -182,6 +184,15 @@ impl Outbox {
         self.has_additions = true;
         self.has_due_entries = true;
         self.exhausted_shares = None;
+    }
+
+    /// Like [`Self::queue_entry`], but `entry` waits for up to [`MAX_DEFERRAL_MS`] to share the submission of another.
+    pub fn queue_deferred_entry(&mut self, now: MissionTime, center: NodeId, entry: Arc<Entry>, share: Share) {
+        let had_due_entries = self.has_due_entries;
+        self.queue_entry(center, entry, share);
+        self.has_due_entries = had_due_entries;
+        let interval = self.attempt_interval.get_or_insert(now..MissionTime::MAX);
+        interval.end = interval.end.min(now.add_ms(MAX_DEFERRAL_MS));
     }
 
     /// Queues the copy of an entry that the gateway `peer` is about to log at `center`.
@@ -434,6 +445,28 @@ mod tests {
             outbox.record_receipt(0, receipt_center);
             outbox.record_finality(&entry, CENTERS[1], CENTERS[0]);
             assert_eq!(matches!(outbox.entries[&0].progress, Progress::Due), is_due);
+        }
+    }
+
+    #[test]
+    fn submit_deferred_entries_with_the_next_due_one_or_at_the_first_deadline() {
+        let keys = orbital_fixtures::TestFleet::create_stand_in(&FleetSpec::new(4, 3));
+        let signer = keys.create_signer(KeyOwner::Gateway(CENTERS[0]));
+        let genesis = Arc::new(keys.genesis.clone());
+        let setup = NodeSetup::new(CENTERS[0], genesis, keys.context.scheme.clone(), signer, Arc::default(), [0; 32]);
+        let root = keys.genesis.create_snapshot().state;
+        for (has_due_entry, time_ms, expected_count) in [(false, MAX_DEFERRAL_MS, 2), (true, 2000, 3)] {
+            let mut outbox = Outbox::default();
+            for (number, now) in [(0, MissionTime(0)), (1, MissionTime(1000))] {
+                outbox.queue_deferred_entry(now, CENTERS[0], create_entry(number, 4), Share::Superseded);
+                assert_eq!(outbox.take_requests(now, &setup, &root), []);
+                assert_eq!(outbox.take_writes(FleetFormat::V4).len(), 1, "a deferred entry is durable at once");
+            }
+            assert_eq!(outbox.get_deadline(), Some(MissionTime(MAX_DEFERRAL_MS)));
+            if has_due_entry {
+                outbox.queue_entry(CENTERS[0], create_entry(2, 4), Share::Superseded);
+            }
+            assert_eq!(outbox.take_requests(MissionTime(time_ms), &setup, &root).len(), expected_count);
         }
     }
 
