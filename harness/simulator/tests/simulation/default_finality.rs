@@ -7,9 +7,12 @@ use orbital_simulator::EndorserBehavior;
 const FORKED_CENTER: NodeId = CENTERS[2];
 /// The arguments `delay_hours` and `variant_count` of [`run_fork`].
 const EQUIVOCATIONS: [(f64, u8); 3] = [(0.0, 3), (0.05, 2), (0.05, 3)];
+/// Only some assignments of the variants split the locks, and each change of the simulated traffic draws another.
+const SEEDS: std::ops::Range<u64> = 1..13;
 
 /// Returns the last statuses of one entry on each branch. The sequencer equivocates `delay_hours` after the fork.
 fn run_fork(
+    seed: u64,
     finality: FinalityMode,
     delay_hours: f64,
     variant_count: u8,
@@ -21,7 +24,7 @@ fn run_fork(
         create_fault(kind, 4.02, None),
         create_fault(FaultKind::SatelliteByzantine { nodes: vec![NodeId(4)] }, 0.0, None),
     ];
-    let scenario = Scenario { finality, ..create_scenario(&commands, faults) };
+    let scenario = Scenario { seed, finality, ..create_scenario(&commands, faults) };
     let mut simulation = Simulation::new(&scenario, &SimulationOptions::default());
     hacked_centers.iter().for_each(|center| simulation.set_endorser_behavior(*center, EndorserBehavior::Hacked));
     simulation.run_to_hour(4.021);
@@ -36,14 +39,14 @@ fn run_fork(
 #[test]
 fn rule_on_fork_despite_equivocating_proposers() {
     for (delay_hours, variant_count) in [(0.0, 3), (0.05, 2)] {
-        assert_eq!(run_fork(FinalityMode::TwoPhase, delay_hours, variant_count, &[]), [Some(Orphaned); 2]);
+        assert_eq!(run_fork(1, FinalityMode::TwoPhase, delay_hours, variant_count, &[]), [Some(Orphaned); 2]);
     }
 }
 
 #[test]
 fn rule_on_fork_despite_equivocating_proposers_with_one_honest_endorser() {
     for (delay_hours, variant_count) in EQUIVOCATIONS {
-        let statuses = run_fork(FinalityMode::Endorsed, delay_hours, variant_count, &CENTERS[1..]);
+        let statuses = run_fork(1, FinalityMode::Endorsed, delay_hours, variant_count, &CENTERS[1..]);
         assert!(statuses.iter().all(|status| matches!(status, Some(Orphaned | RootFinal))), "{statuses:?}");
         assert_ne!(statuses, [Some(RootFinal); 2]);
     }
@@ -52,9 +55,13 @@ fn rule_on_fork_despite_equivocating_proposers_with_one_honest_endorser() {
 /// The assumption of the rulings. [`run_fork`] checks that safety does not need it.
 #[test]
 fn leave_fork_contested_with_every_endorser_hacked() {
-    let statuses = EQUIVOCATIONS
-        .map(|(delay_hours, variant_count)| run_fork(FinalityMode::Endorsed, delay_hours, variant_count, &CENTERS));
-    assert!(statuses.contains(&[Some(EntryStatus::Contested); 2]), "{statuses:?}");
+    let leaves_tail_contested = |seed| {
+        let statuses = EQUIVOCATIONS.map(|(delay_hours, variant_count)| {
+            run_fork(seed, FinalityMode::Endorsed, delay_hours, variant_count, &CENTERS)
+        });
+        statuses.contains(&[Some(EntryStatus::Contested); 2])
+    };
+    assert!(SEEDS.into_iter().any(leaves_tail_contested));
 }
 
 #[test]
@@ -102,6 +109,8 @@ fn assert_ruling_despite_ten_byzantine_satellites(finality: FinalityMode) {
 #[test]
 #[should_panic(expected = "[Some(Contested), Some(Contested)]")]
 fn rule_on_fork_despite_equivocating_proposers_with_plain_witness_votes() {
-    let statuses = run_fork(FinalityMode::Witness, 0.05, 2, &[]);
-    assert!(statuses.iter().all(|status| matches!(status, Some(Orphaned | RootFinal))), "{statuses:?}");
+    for seed in SEEDS {
+        let statuses = run_fork(seed, FinalityMode::Witness, 0.05, 2, &[]);
+        assert!(statuses.iter().all(|status| matches!(status, Some(Orphaned | RootFinal))), "{statuses:?}");
+    }
 }
