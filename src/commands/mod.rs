@@ -13,6 +13,7 @@ mod campaign;
 mod checkpoint;
 mod cluster;
 mod command;
+mod console;
 #[cfg(feature = "harness")]
 mod demo;
 #[cfg(feature = "harness")]
@@ -69,6 +70,7 @@ pub enum Command {
     #[command(name = "command")]
     Spacecraft(command::Arguments),
     Campaign(campaign::Arguments),
+    Console(console::Arguments),
     Verify(verify::Arguments),
     Checkpoint(checkpoint::Arguments),
     Governance(governance::Arguments),
@@ -112,6 +114,7 @@ impl Command {
             Self::Log(arguments) => log::run_command(arguments),
             Self::Spacecraft(arguments) => command::run_command(arguments),
             Self::Campaign(arguments) => campaign::run_command(arguments),
+            Self::Console(arguments) => console::run_command(arguments),
             Self::Verify(arguments) => verify::run_command(arguments),
             Self::Checkpoint(arguments) => checkpoint::run_command(arguments),
             Self::Governance(arguments) => governance::run_command(arguments),

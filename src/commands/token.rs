@@ -1,6 +1,6 @@
 //! `orbital token`: a bearer token for the HTTP API.
 
-use super::client_session::ClientArguments;
+use super::client_session::{ClientArguments, ClientSession};
 use orbital_protocol::AccessToken;
 use std::time::Duration;
 
@@ -16,10 +16,18 @@ pub struct Arguments {
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     arguments.client.run_session(async |session| {
-        let context = session.client.get_session().get_context();
-        let expiry_unix_s = orbital_config::get_unix_time().saturating_add(arguments.valid_for).as_secs();
-        let token =
-            AccessToken::create(context, session.client.get_signer(), session.client.get_principal()?, expiry_unix_s)?;
+        let token = create_token(session, arguments.valid_for)?;
         session.print_result(&serde_json::json!({"token": token.to_string()}), token)
     })
+}
+
+pub fn create_token(session: &ClientSession, lifetime: Duration) -> anyhow::Result<AccessToken> {
+    let client = &session.client;
+    let expiry_unix_s = orbital_config::get_unix_time().saturating_add(lifetime).as_secs();
+    Ok(AccessToken::create(
+        client.get_session().get_context(),
+        client.get_signer(),
+        client.get_principal()?,
+        expiry_unix_s,
+    )?)
 }

@@ -9,6 +9,8 @@ from selenium.common.exceptions import StaleElementReferenceException, TimeoutEx
 from selenium.webdriver.common.by import By
 from selenium.webdriver.support.ui import Select, WebDriverWait
 
+from .signer import ConsoleSigner
+
 TIMEOUT_S = 60
 CHROMIUM_FLAGS = [
     "--headless",
@@ -59,6 +61,7 @@ class Page:
     def __init__(self, driver, download_directory):
         self.driver, self.download_directory = driver, download_directory
         self.run_script = driver.execute_script
+        self.signers = []
 
     def open_url(self, url):
         self.driver.get(url)
@@ -68,6 +71,13 @@ class Page:
         self.open_url(f"{deployment.url}/#token={deployment.run_orbital('token', '--as', name).stdout.strip()}")
         self.expect_text("#identity", name)
         self.find_element("#commands")
+
+    def pair_signer(self, deployment, name) -> ConsoleSigner:
+        """Start `orbital console`, and keep the page's token and state."""
+        self.signers.append(ConsoleSigner(deployment, name))
+        self.run_script("location.hash += `&signer=${arguments[0]}`", self.signers[-1].parameter)
+        self.wait_until(lambda: "signer=" not in self.driver.current_url, "the pairing")
+        return self.signers[-1]
 
     def wait_until(self, get_result, description="a condition"):
         try:

@@ -12,7 +12,10 @@ def page(request, tmp_path_factory):
         # Unlike window.pageErrors, this includes errors during a page load and those of earlier documents.
         errors = []
         driver.script.add_javascript_error_handler(lambda error: errors.append(error.text))
-        yield Page(driver, download_directory)
+        page = Page(driver, download_directory)
+        yield page
+        for signer in page.signers:
+            signer.stop_process()
         assert driver.execute_script("return window.pageErrors") == []
         assert errors == []
 

@@ -54,5 +54,5 @@ def test_show_differing_burns_in_one_table_and_cancel_them(
     page.expect_text("#campaign", "4 accepted")
     page.click_button("Cancel campaign", "#actions")
     page.expect_text("#review", "Your signature cancels 4 of the 4 commands")
-    page.click_button("Sign cancellation", "#review")
+    sign_draft(page, deployment, "operator-2")
     page.expect_text("#campaign", "4 cancelled")

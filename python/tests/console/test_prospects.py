@@ -7,7 +7,7 @@ from conftest import BURN, CAMPAIGN_PATH, HOUSEKEEPING, SATELLITES, run_deployme
 from selenium.webdriver import Keys
 
 from .browser import format_row_selector
-from .test_signing import get_key_path, request_cancellation, start_review
+from .test_signing import request_cancellation, start_review
 
 SILENT_SATELLITE = 4
 HOUR_MS = 3_600_000
@@ -136,10 +136,11 @@ def test_show_failure_of_signature_after_its_dialog_was_closed(offline_deploymen
     deployment = offline_deployment
     command_id = deployment.create_client("operator-1").issue_command(1, BURN)
     start_review(page, deployment, "operator-1", command_id, "Cancel command")
-    page.find_element("input[name=key]").send_keys(str(get_key_path(deployment, "operator-1")))
+    signer = page.pair_signer(deployment, "operator-1")
     page.find_element("#review .primary[aria-disabled=false]")
     deployment.server.send_signal(signal.SIGSTOP)
     page.click_button("Sign", "#review")
+    signer.answer_prompt()
     page.expect_text("#review", "Logging…")
     page.press_key(Keys.ESCAPE)
     page.wait_until(lambda: not page.list_texts("#review"), "the dialog's end")

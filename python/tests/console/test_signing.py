@@ -11,6 +11,7 @@ from selenium.webdriver.support.select import Select
 from orbital_ledger.entries import compute_command_id
 
 from .browser import Page, format_row_selector
+from .signer import ConsoleSigner
 
 RECORD_REQUESTS = """
     const sendRequest = window.fetch;
@@ -45,12 +46,13 @@ def start_review(page, deployment, name, command_id, label):
 
 def sign_draft(page, deployment, name):
     """Return the identifier of the signed order."""
-    page.find_element("input[name=key]").send_keys(str(get_key_path(deployment, name)))
+    signer = page.pair_signer(deployment, name)
     page.click_button("Sign", "#review")
+    signer.answer_prompt()
     return page.find_element("#actions [role=status] a").get_attribute("title")
 
 
-def test_approve_burn_without_sending_or_storing_key(deployment, operator, page):
+def test_approve_burn_with_key_that_page_never_sees(deployment, operator, page):
     command_id = operator.issue_command(1, BURN)
     for name, refusal, expected in (
         ("auditor", "lacks the approver role", []),
@@ -61,15 +63,28 @@ def test_approve_burn_without_sending_or_storing_key(deployment, operator, page)
         page.expect_text("#actions", refusal)
         assert page.list_texts("#actions button") == expected
     start_review(page, deployment, "operator-2", command_id, "Approve")
+    page.expect_text("#review", f"run orbital console {deployment.url}")
+    page.pair_signer(deployment, "operator-2").stop_process()
+    page.signers.clear()
+    page.click_button("Sign", "#review")
+    page.expect_text("#review [role=alert]", "does not answer")
+
+    signer = ConsoleSigner(deployment, "operator-2")
+    page.signers.append(signer)
+    page.open_url(signer.link)
+    page.wait_until(lambda: "signer=" not in page.driver.current_url, "the pairing")
+    page.reload_page()
+    page.open_command(command_id)
+    page.click_button("Approve", "#actions")
     page.run_script(RECORD_REQUESTS)
+    page.click_button("Sign", "#review")
+    terminal_text = signer.answer_prompt("no")
+    assert all(text in terminal_text for text in (command_id, "hazardous", "satellite 1", BURN.hex()))
+    page.expect_text("#review [role=alert]", "declined in the terminal")
+    page.click_button("Sign", "#review")
+    signer.answer_prompt()
+    assert page.find_element("#actions [role=status] a").get_attribute("title") == command_id
     key_path = get_key_path(deployment, "operator-2")
-    for path, expected in (
-        (key_path.with_name("profile.toml"), "not a secret key file"),
-        (get_key_path(deployment, "operator-1"), "not the key of operator-2"),
-    ):
-        page.find_element("input[name=key]").send_keys(str(path))
-        page.expect_text("#review", expected)
-    assert sign_draft(page, deployment, "operator-2") == command_id
     page.expect_text("#stage .status", "executed")
     assert operator.get_command(command_id).outcome == "executed"
     exposed = page.run_script("return JSON.stringify([requests, sessionStorage, localStorage, document.cookie])")
@@ -120,14 +135,17 @@ def test_refuse_signature_on_stale_or_changed_state(offline_deployment, page):
     deployment, operator = offline_deployment, offline_deployment.create_client("operator-1")
     command_id = operator.issue_command(1, BURN)
     start_review(page, deployment, "operator-2", command_id, "Approve")
-    page.find_element("input[name=key]").send_keys(str(get_key_path(deployment, "operator-2")))
+    signer = page.pair_signer(deployment, "operator-2")
     page.find_element("#review .primary[aria-disabled=false]")
     deployment.server.send_signal(signal.SIGSTOP)
     page.find_element("#review .primary[aria-disabled=true]").click()
     deployment.server.send_signal(signal.SIGCONT)
     page.find_element("#review .primary[aria-disabled=false]")
+    page.click_button("Sign", "#review")
+    signer.read_until("^Enter")
     operator.cancel_command(command_id)
     page.expect_text("#review", "state has changed")
+    signer.read_until("withdrawn its request")
     page.find_element("#review .primary[aria-disabled=true]")
     assert operator.get_command(command_id).stage == "withdrawn"
 

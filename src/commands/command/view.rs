@@ -84,7 +84,7 @@ impl<'a> CommandView<'a> {
         Ok(views)
     }
 
-    async fn decode_orders(session: &ClientSession, orders: &[&'a CommandOrder]) -> Vec<Self> {
+    pub async fn decode_orders(session: &ClientSession, orders: &[&'a CommandOrder]) -> Vec<Self> {
         let dictionaries = session.load_dictionaries(orders).await;
         let head = session.client.get_session().get_head();
         let create_view = |&order: &&'a CommandOrder| Self {

@@ -7,23 +7,26 @@ import { fetchJson, hasErrorCode } from "./api";
 import { Dashboard } from "./Dashboard";
 import { updateFragment, useFragment } from "./fragment";
 import { SessionContext } from "./session";
-import { KeyContext } from "./signing/key";
+import { parseSigner, SignerContext } from "./signing/signer";
 import type { Identity } from "./types";
 import { Alert, Form } from "./ui/elements";
 import { Placeholder, useLastError } from "./ui/Panel";
 
 const TOKEN_STORAGE_KEY = "orbital-token";
+const SIGNER_STORAGE_KEY = "orbital-signer";
 const TOKEN_PATTERN = /orbital1_[0-9a-fA-F]{152}/;
 const REFRESH_INTERVAL_MS = 2000;
 const IDENTITY_INTERVAL_MS = 30_000;
 
 function App(): VNode {
   const [token, setToken] = useState(() => sessionStorage.getItem(TOKEN_STORAGE_KEY));
+  const [signerText, setSignerText] = useState(() => sessionStorage.getItem(SIGNER_STORAGE_KEY));
   const [message, setMessage] = useState("");
   const renderError: unknown = useErrorBoundary()[0];
 
   function signOut(reason: string): void {
-    sessionStorage.removeItem(TOKEN_STORAGE_KEY);
+    sessionStorage.clear();
+    setSignerText(null);
     setToken(null);
     setMessage(reason);
   }
@@ -33,19 +36,31 @@ function App(): VNode {
     const match = TOKEN_PATTERN.exec(text.replace(/\s/g, ""));
     if (!match)
       return signOut("A token is orbital1_ and 152 hexadecimal digits. Paste the whole output of `orbital token`.");
+    // The signer of an earlier link may have another principal's key.
+    sessionStorage.clear();
+    setSignerText(null);
     sessionStorage.setItem(TOKEN_STORAGE_KEY, match[0]);
     setToken(match[0]);
   }
 
-  const fragmentToken = useFragment().get("token");
+  const fragment = useFragment();
+  const [fragmentToken, fragmentSigner] = [fragment.get("token"), fragment.get("signer")];
   useEffect(() => {
-    if (fragmentToken === null) return;
-    updateFragment({ token: null });
-    signIn(fragmentToken);
-  }, [fragmentToken]);
+    if (fragmentToken === null && fragmentSigner === null) return;
+    updateFragment({ token: null, signer: null });
+    if (fragmentToken !== null) signIn(fragmentToken);
+    if (fragmentSigner === null) return;
+    sessionStorage.setItem(SIGNER_STORAGE_KEY, fragmentSigner);
+    setSignerText(fragmentSigner);
+  }, [fragmentToken, fragmentSigner]);
 
   if (renderError instanceof Error) return <Alert>The console failed: {renderError.message}. Reload the page.</Alert>;
-  if (token) return <SessionProvider key={token} token={token} onSignOut={signOut} />;
+  if (token)
+    return (
+      <SignerContext.Provider value={parseSigner(signerText)}>
+        <SessionProvider key={token} token={token} onSignOut={signOut} />
+      </SignerContext.Provider>
+    );
   return (
     <section id="login">
       <h1>Orbital</h1>
@@ -57,7 +72,8 @@ function App(): VNode {
         <button class="primary">Sign in</button>
       </Form>
       <p class="hint">
-        <code>orbital token --profile PROFILE</code> prints a token. A token can read, and cannot sign.
+        <code>orbital token</code> prints a token, which can only read. To sign too, open the link that{" "}
+        <code>orbital console {location.origin}</code> prints.
       </p>
     </section>
   );
@@ -92,7 +108,6 @@ function SessionProvider({ token, onSignOut }: { token: string; onSignOut: (reas
     },
     client,
   );
-  const [key, setKey] = useState<CryptoKey | null>(null);
   const [identity, error] = [query.data, useLastError(query)];
   return (
     <QueryClientProvider client={client}>
@@ -103,14 +118,11 @@ function SessionProvider({ token, onSignOut }: { token: string; onSignOut: (reas
             <b>{identity.name}</b> <span class="hint">{identity.roles.join(", ")}</span>
           </span>
         )}
-        {key && <button onClick={() => setKey(null)}>Unload key</button>}
         <button onClick={() => onSignOut("")}>Sign out</button>
       </header>
       {identity ? (
         <SessionContext.Provider value={{ ...identity, token }}>
-          <KeyContext.Provider value={[key, setKey]}>
-            <Dashboard />
-          </KeyContext.Provider>
+          <Dashboard />
         </SessionContext.Provider>
       ) : (
         <Placeholder error={error} />

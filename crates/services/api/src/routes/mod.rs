@@ -44,8 +44,9 @@ use orbital_protocol::{
 };
 use std::sync::Arc;
 
-/// The console loads only its own files, and talks only to this server.
-const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; frame-ancestors 'none'; form-action 'none'; base-uri 'none'";
+/// The console loads only its own files, and talks only to this server and to `orbital console`.
+const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; connect-src 'self' http://127.0.0.1:*; \
+                                       frame-ancestors 'none'; form-action 'none'; base-uri 'none'";
 /// A largest submission in hex, and its envelope.
 const MAX_JSON_BYTES: usize = 2 * MAX_SUBMISSION_BYTES + 4096;
 const MAX_ORDERS_JSON_BYTES: usize = MAX_CAMPAIGN_COMMAND_COUNT * (2 * MAX_COMMAND_PACKET_BYTES + 4096);

@@ -11,9 +11,9 @@ import type { LoggedEntry } from "../types";
 import { Alert, Select } from "../ui/elements";
 import { StaleContext } from "../ui/Panel";
 import { FailureContext } from "./Failures";
-import { importKeyFile, KeyContext } from "./key";
 import type { Operation } from "./operations";
-import { submitDraft, type Draft } from "./submission";
+import { SignerContext, type Signer } from "./signer";
+import { signDraft, submitDraft, type Draft } from "./submission";
 
 interface ReviewProps {
   operation: Operation;
@@ -28,18 +28,32 @@ export function Review({ operation, draft, isCurrent, preferredCenter, onEnd }: 
   const session = useSession();
   const queryClient = useQueryClient();
   const { centers } = useOverview();
-  const [key, setKey] = useContext(KeyContext);
-  const container = useRef<HTMLDivElement>(null);
+  const signer = useContext(SignerContext);
   const isStale = useContext(StaleContext);
   const accepting = centers.filter(({ state }) => state === "accepting").map(({ center }) => center);
   const [center, setCenter] = useState(
     accepting.find((center) => center === preferredCenter) ?? accepting[0] ?? preferredCenter,
   );
   const reportFailure = useContext(FailureContext);
+  // It withdraws the request in the terminal, so that no signature outlives its review.
+  const confirmation = useRef<AbortController | null>(null);
+  const [isConfirming, setIsConfirming] = useState(false);
+  useEffect(() => {
+    if (!isCurrent) confirmation.current?.abort(new Error("The command's state has changed, so nothing was signed."));
+  }, [isCurrent]);
+  async function signAndSubmit(pairedSigner: Signer): Promise<LoggedEntry> {
+    confirmation.current = new AbortController();
+    setIsConfirming(true);
+    const entries = await signDraft(session, pairedSigner, draft, confirmation.current.signal).finally(() =>
+      setIsConfirming(false),
+    );
+    return submitDraft(session, pairedSigner, center, draft, entries);
+  }
   const isClosed = useRef(false);
   useEffect(
     () => () => {
       isClosed.current = true;
+      confirmation.current?.abort(new Error("The review was closed before the signature."));
     },
     [],
   );
@@ -48,7 +62,7 @@ export function Review({ operation, draft, isCurrent, preferredCenter, onEnd }: 
       ? `${error.message} The ${operation.noun} may have been logged. Signing it again is safe.`
       : error.message;
   const { mutate, error, isPending } = useMutation({
-    mutationFn: (signingKey: CryptoKey) => submitDraft(session, signingKey, center, draft),
+    mutationFn: signAndSubmit,
     onSuccess: (entry) => {
       onEnd(entry);
       void queryClient.invalidateQueries();
@@ -60,13 +74,9 @@ export function Review({ operation, draft, isCurrent, preferredCenter, onEnd }: 
       reportFailure(`Your ${operation.noun} of ${subject} has no receipt. ${describeFailure(error)}`);
     },
   });
-  function handleKey(loadedKey: CryptoKey): void {
-    container.current?.focus();
-    setKey(loadedKey);
-  }
-  const canSign = key !== null && isCurrent && !isStale && !isPending;
+  const canSign = signer !== null && isCurrent && !isStale && !isPending;
   return (
-    <div id="review" ref={container} tabIndex={-1}>
+    <div id="review">
       <h3>Review the {operation.noun}</h3>
       {operation.noun !== "approval" && !draft.earlier && <OrderView order={draft.order} />}
       <p>
@@ -77,7 +87,16 @@ export function Review({ operation, draft, isCurrent, preferredCenter, onEnd }: 
       ))}
       {!isCurrent && !isPending && <Alert>The command's state has changed. Go back and check its stage.</Alert>}
       {error && <Alert>{describeFailure(error)}</Alert>}
-      {!key && <KeyInput onLoad={handleKey} />}
+      {!signer && (
+        <p>
+          To sign, run <code>orbital console {location.origin}</code> on this machine, and open its link.
+        </p>
+      )}
+      {isConfirming && (
+        <p role="status">
+          Compare the order in the terminal of <code>orbital console</code>, and confirm it there.
+        </p>
+      )}
       <div class="controls">
         <Select
           label="Log at center"
@@ -85,38 +104,17 @@ export function Review({ operation, draft, isCurrent, preferredCenter, onEnd }: 
           options={centers.map((option) => option.center)}
           onChange={(value) => setCenter(Number(value))}
         />
-        <button class="primary" aria-disabled={!canSign} onClick={() => canSign && mutate(key)}>
-          {isPending ? "Logging…" : `Sign ${operation.noun} as ${session.name}`}
+        <button class="primary" aria-disabled={!canSign} onClick={() => canSign && mutate(signer)}>
+          {isConfirming
+            ? "Awaiting the terminal…"
+            : isPending
+              ? "Logging…"
+              : `Sign ${operation.noun} as ${session.name}`}
         </button>
         <button aria-disabled={isPending} onClick={() => !isPending && onEnd(null)}>
           Back
         </button>
       </div>
     </div>
-  );
-}
-
-function KeyInput({ onLoad }: { onLoad: (key: CryptoKey) => void }): VNode {
-  const session = useSession();
-  const { mutate, error } = useMutation({
-    mutationFn: (file: File) => importKeyFile(file, session),
-    onSuccess: onLoad,
-    gcTime: 0,
-  });
-  function handleChange(input: HTMLInputElement): void {
-    const file = input.files?.[0];
-    if (file) mutate(file);
-    input.value = "";
-  }
-  return (
-    <>
-      <p>
-        <label>
-          Secret key file of {session.name}. It stays in this tab's memory, and is never sent.
-          <input type="file" name="key" onChange={(event) => handleChange(event.currentTarget)} />
-        </label>
-      </p>
-      {error && <Alert>{error.message}</Alert>}
-    </>
   );
 }

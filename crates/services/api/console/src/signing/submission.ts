@@ -5,8 +5,8 @@ import { encodeHex, type Bytes } from "../hex";
 import type { Session } from "../session";
 import type { Command, LoggedEntry } from "../types";
 import { encodeInteger, encodeVector, joinBytes } from "./codec";
-import { signStatement } from "./key";
-import { encodeCommand, ORDER_DOMAIN, type SignedOrder } from "./order";
+import { encodeCommand, type SignedOrder } from "./order";
+import { signOrders, signSubmission, type Signer } from "./signer";
 
 const COMMAND_ENTRY_TAG = 3;
 const MAX_SUBMISSION_BYTES = 256 * 1024;
@@ -23,27 +23,38 @@ export interface Draft extends SignedOrder {
   targets?: Command[];
 }
 
+/** Returns the entries of `draft`, once the operator has confirmed them in the terminal. */
+export async function signDraft(session: Session, signer: Signer, draft: Draft, signal: AbortSignal): Promise<Bytes[]> {
+  const items = [...(draft.earlier ?? []), draft];
+  const signatures = await signOrders(
+    signer,
+    items.map(({ order }) => order.bytes),
+    signal,
+  );
+  return items.map((item, index) => encodeEntry(session, item, signatures[index] ?? new Uint8Array()));
+}
+
 /** A repeat is safe: all copies of `draft.order` have one identifier, and the satellite acts on it once. */
 export async function submitDraft(
   session: Session,
-  key: CryptoKey,
+  signer: Signer,
   center: number,
   draft: Draft,
+  entries: Bytes[],
 ): Promise<LoggedEntry> {
-  const entries = await Promise.all([...(draft.earlier ?? []), draft].map((item) => signEntry(session, key, item)));
-  const entry = await submitBatches(session, key, center, draft.path, entries);
+  const entry = await submitBatches(session, signer, center, draft.path, entries);
   const otherCenters = (draft.targets ?? []).flatMap(({ location: { log }, unread_centers }) =>
     log.center === center || unread_centers.includes(log.center) ? [] : [log.center],
   );
   // A failure leaves the delivery to `center`.
-  const copies = [...new Set(otherCenters)].map((other) => submitBatches(session, key, other, "commands", entries));
+  const copies = [...new Set(otherCenters)].map((other) => submitBatches(session, signer, other, "commands", entries));
   await Promise.race([Promise.allSettled(copies), new Promise((resolve) => setTimeout(resolve, COPY_TIMEOUT_MS))]);
   return entry;
 }
 
 async function submitBatches(
   session: Session,
-  key: CryptoKey,
+  signer: Signer,
   center: number,
   path: string,
   entries: Bytes[],
@@ -51,18 +62,18 @@ async function submitBatches(
   let [batch, batchBytes] = [[] as Bytes[], 0];
   for (const entry of entries) {
     if (batchBytes + entry.length > MAX_SUBMISSION_BYTES) {
-      await submitEntries(session, key, center, path, batch);
+      await submitEntries(session, signer, center, path, batch);
       [batch, batchBytes] = [[], 0];
     }
     batch.push(entry);
     batchBytes += entry.length;
   }
-  return submitEntries(session, key, center, path, batch);
+  return submitEntries(session, signer, center, path, batch);
 }
 
 async function submitEntries(
   session: Session,
-  key: CryptoKey,
+  signer: Signer,
   center: number,
   path: string,
   entries: Bytes[],
@@ -79,7 +90,7 @@ async function submitEntries(
       encodeInteger(sequence, 8),
       encodeVector(entries),
     );
-    const signature = await signStatement(key, session, "orbital/1/submission", submission);
+    const signature = await signSubmission(signer, submission);
     const body = { submission_hex: encodeHex(joinBytes(submission, signature)) };
     try {
       return await fetchJson<LoggedEntry>(session.token, `centers/${center}/${path}`, { body });
@@ -90,10 +101,10 @@ async function submitEntries(
   }
 }
 
-async function signEntry(session: Session, key: CryptoKey, item: SignedOrder): Promise<Bytes> {
+function encodeEntry(session: Session, item: SignedOrder, signatureBytes: Bytes): Bytes {
   const { order, signatures } = item;
   const sequence = item.sequence?.signer === session.principal ? undefined : item.sequence;
-  const signature = encodeHex(await signStatement(key, session, ORDER_DOMAIN, order.bytes));
+  const signature = encodeHex(signatureBytes);
   const command = encodeCommand({ order, signatures: [...signatures, [session.principal, signature]], sequence });
   return joinBytes(Uint8Array.of(COMMAND_ENTRY_TAG), command);
 }
