@@ -8,7 +8,7 @@ import os
 import secrets
 import ssl
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from datetime import datetime
 from typing import Any, Self, TypedDict, Unpack
@@ -18,7 +18,7 @@ import httpx
 from . import _native
 from .bookings import DEFAULT_BYTES_PER_S, Booking
 from .entries import Entry, Position, VerifiedEntry, compute_command_id
-from .errors import ApiError, ReplacedKeyError, require
+from .errors import ApiError, ReplacedKeyError, SigningError, require
 from .genesis import Genesis
 from .keys import SecretKey
 from .orders import Campaign, OrderCodec, OrderReview
@@ -28,6 +28,8 @@ from .submitter import FIRST_FORMAT, Submitter
 from .transport import RETRY_DELAY_S, Json, Transport, create_http_client, is_temporary
 
 TOKEN_LIFETIME_S = 900
+# No principal has this number.
+READER_PRINCIPAL = 2**32 - 1
 LONG_POLL_S = 20
 # The outcomes of sequences share links, which are entries of the second kind.
 OUTCOME_ENTRY_KINDS = ("outcome", "chain-link")
@@ -93,24 +95,29 @@ class Client:
         self,
         url: str,
         genesis: Genesis,
-        key: SecretKey,
+        key: SecretKey | None,
         center: int,
         *,
         principal: int | None = None,
+        token: str | Callable[[], str] | None = None,
         timeout_s: float = 30,
         tls: ssl.SSLContext | None = None,
     ) -> None:
-        """`principal` is needed only if governance added the key after genesis."""
-        known = (
-            int(number) for number, item in genesis.registry["principals"].items() if item["key"] == key.public_key
-        )
-        if principal is None and (principal := next(known, None)) is None:
-            raise ValueError(f"key {key.public_key} is not in genesis; pass its principal")
+        """`principal` is needed only if governance added the key after genesis.
+
+        Without a key the client only reads, with `token`: one of `orbital token`, an OIDC ID token, or a function that
+        returns a current one.
+        """
+        if (key is None) == (token is None):
+            raise ValueError("pass either key or token")
+        if principal is None:
+            principal = _find_principal(genesis, key) if key else READER_PRINCIPAL
+        self._token = token
         self.principal: int = principal
         self.center = center
         self.genesis = genesis
         self.verifier = Verifier(genesis)
-        self._key = key._native
+        self._secret_key = key
         self._genesis = genesis._native
         self._request_token = (0, "")
         self._http = create_http_client(url, timeout_s + LONG_POLL_S, tls)
@@ -125,12 +132,20 @@ class Client:
     def __exit__(self, *_: object) -> None:
         self._http.close()
 
+    @property
+    def _key(self) -> _native.SigningKey:
+        if self._secret_key is None:
+            raise SigningError("the client has no key, so it can only read")
+        return self._secret_key._native
+
     def create_token(self, lifetime_s: int = TOKEN_LIFETIME_S) -> str:
         expiry_unix_s = int(time.time()) + lifetime_s
         return self._key.create_token(self._genesis, self.principal, expiry_unix_s)
 
     def _get_request_token(self) -> str:
         """One token serves a minute of requests, because a signature of a hardware token is slow."""
+        if self._token is not None:
+            return self._token() if callable(self._token) else self._token
         minute = int(time.time()) // 60
         if self._request_token[0] != minute:
             self._request_token = (minute, self.create_token())
@@ -629,3 +644,10 @@ def _extract_command(entry: VerifiedEntry, command_id: str) -> Json:
     command = _find_command(entry, command_id)
     require(command is not None, f"entry is not command {command_id}")
     return dict(command or {})
+
+
+def _find_principal(genesis: Genesis, key: SecretKey) -> int:
+    for number, item in genesis.registry["principals"].items():
+        if item["key"] == key.public_key:
+            return int(number)
+    raise ValueError(f"key {key.public_key} is not in genesis; pass its principal")

@@ -50,9 +50,11 @@ def test_match_openapi_document(deployment, operator, specification):
         assert operator.get_entry(position).entry == item["leaf"]["entry"]
 
 
-def test_require_token_everywhere_but_health(deployment, operator, specification):
+def test_require_token_everywhere_but_health_and_login(deployment, operator, specification):
     forged = operator.create_token()[:-2] + ("00" if operator.create_token()[-2:] != "00" else "11")
     for template, operations in specification["paths"].items():
+        if template == "/v1/login":
+            continue
         url = deployment.url + template.format(center=CENTER, satellite=4, position="0:0", id="0" * 64, digest="0" * 64)
         for method in operations.keys() - {"parameters"}:
             for token in (None, "garbage", forged, operator.create_token(-1)):

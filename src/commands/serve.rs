@@ -1,8 +1,8 @@
 //! `orbital serve`: the HTTP API and the web console.
 
-use orbital_api::{SearchRetention, Server, ServerOptions, TlsFiles};
+use orbital_api::{AccessOptions, OidcOptions, SearchRetention, Server, ServerOptions, TlsFiles};
 use orbital_config::{CONFIG_POLL_INTERVAL, ClientProfile, ConfigWatcher};
-use std::{io::Write, net::SocketAddr, path::PathBuf};
+use std::{io::Write, net::SocketAddr, path::PathBuf, time::Duration};
 
 /// Serve the HTTP API, the metrics and the web console.
 #[derive(clap::Args)]
@@ -31,6 +31,43 @@ pub struct Arguments {
     /// An existing directory for the search index of older entries. Without it, a search does not find those.
     #[arg(long, value_name = "DIRECTORY")]
     search_archive: Option<PathBuf>,
+    #[command(flatten)]
+    access: AccessArguments,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Access")]
+struct AccessArguments {
+    /// Refuse a token while its expiry is further ahead than this.
+    #[arg(long, default_value = "90d", value_name = "DURATION", value_parser = super::token::parse_lifetime)]
+    max_token_lifetime: Duration,
+    /// Let the ID tokens of this OpenID Connect provider read.
+    #[arg(long, value_name = "URL", requires_all = ["oidc_client_id", "oidc_allow"])]
+    oidc_issuer: Option<String>,
+    /// The client that the provider has registered, with the console's address as its redirect URI.
+    #[arg(long, value_name = "ID", requires = "oidc_issuer")]
+    oidc_client_id: Option<String>,
+    /// A file with that client's secret, unless it is a public client.
+    #[arg(long, value_name = "FILE", requires = "oidc_issuer")]
+    oidc_client_secret_file: Option<PathBuf>,
+    /// Admit tokens with this claim, as in groups=flight. May be repeated, and one match suffices.
+    #[arg(long, value_name = "CLAIM=VALUE", requires = "oidc_issuer", value_parser = parse_claim)]
+    oidc_allow: Vec<(String, String)>,
+}
+
+impl AccessArguments {
+    fn read_options(self) -> anyhow::Result<AccessOptions> {
+        let client_secret = self.oidc_client_secret_file.as_deref().map(orbital_config::read_token_file).transpose()?;
+        let create_options =
+            |(issuer, client_id)| OidcOptions { issuer, client_id, client_secret, allowed_claims: self.oidc_allow };
+        let oidc = self.oidc_issuer.zip(self.oidc_client_id).map(create_options);
+        Ok(AccessOptions { max_token_lifetime: self.max_token_lifetime, oidc })
+    }
+}
+
+fn parse_claim(text: &str) -> Result<(String, String), &'static str> {
+    let parts = text.split_once('=').filter(|(name, value)| !name.is_empty() && !value.is_empty());
+    parts.map(|(name, value)| (name.into(), value.into())).ok_or("expected CLAIM=VALUE, as in groups=flight")
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
@@ -40,6 +77,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     if let Some(directory) = &retention.archive_directory {
         anyhow::ensure!(directory.is_dir(), "--search-archive {} is not a directory", directory.display());
     }
+    let access = arguments.access.read_options()?;
     orbital_config::initialize_logging();
     let tls = tls_certificate.zip(tls_key).map(|(certificate, key)| TlsFiles { certificate, key });
     let profile_path = match profile {
@@ -53,6 +91,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         let options = ServerOptions { profile: watcher.get_config().clone(), listen, tls: tls.clone() };
         tokio::runtime::Runtime::new()?.block_on(async {
             let server = Server::bind(options).await?;
+            server.set_access_options(access.clone())?;
             server.set_search_retention(retention.clone());
             if let Some(path) = &opportunities {
                 match server.offer_expediting(path.clone()) {

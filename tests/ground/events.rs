@@ -26,7 +26,8 @@ async fn start_server(center: &TestCenter) -> SocketAddr {
 async fn send_request(center: &TestCenter, server: SocketAddr, path: &str) -> BufReader<TcpStream> {
     let mut stream = TcpStream::connect(server).await.unwrap();
     let keys = center.get_secret_keys(KeyOwner::Principal(CLIENTS[1]));
-    let token = orbital_protocol::AccessToken::create(&center.fleet.context, &keys, CLIENTS[1], u64::MAX).unwrap();
+    let expiry_unix_s = orbital_config::get_unix_time().as_secs() + 86_400;
+    let token = orbital_protocol::AccessToken::create(&center.fleet.context, &keys, CLIENTS[1], expiry_unix_s).unwrap();
     // The response to HTTP/1.0 has no chunked encoding.
     let request = format!("GET /v1/centers/{CENTER}/{path} HTTP/1.0\r\nAuthorization: Bearer {token}\r\n\r\n");
     stream.write_all(request.as_bytes()).await.unwrap();

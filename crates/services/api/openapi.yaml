@@ -32,6 +32,24 @@ paths:
       responses:
         "200": { description: The overview., content: { application/json: { schema: { $ref: "#/components/schemas/Overview" } } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/login:
+    get:
+      operationId: getLogin
+      summary: Where the console starts an OIDC login.
+      security: []
+      responses:
+        "200": { description: "`oidc` has `authorization_endpoint` and `client_id`, or is null.", content: { application/json: { schema: { type: object, required: [oidc] } } } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: redeemLogin
+      summary: Exchanges an OIDC authorization code for an ID token.
+      security: []
+      requestBody:
+        required: true
+        content: { application/json: { schema: { type: object, required: [code, code_verifier, redirect_uri] } } }
+      responses:
+        "200": { description: The ID token., content: { application/json: { schema: { type: object, required: [token] } } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/session:
     get:
       operationId: getSession
@@ -492,7 +510,7 @@ paths:
 
 components:
   securitySchemes:
-    token: { type: http, scheme: bearer, description: "`orbital token` prints one." }
+    token: { type: http, scheme: bearer, description: "`orbital token` prints one. With --oidc-issuer, an ID token can read." }
   parameters:
     Center: { name: center, in: path, required: true, schema: { $ref: "#/components/schemas/Node" } }
     Command: { name: id, in: path, required: true, schema: { $ref: "#/components/schemas/Hash" } }

@@ -1,5 +1,7 @@
 """Every failure to sign in leads back to the form."""
 
+from oidc_provider import run_provider, run_server
+
 
 def test_sign_in_after_invalid_tokens_and_sign_out(deployment, operator, page):
     page.open_url(deployment.url)
@@ -28,3 +30,20 @@ def test_sign_out_when_principal_is_revoked(private_deployment, page):
     assert page.list_texts("main") == []
     page.submit_text("token", private_deployment.create_client("operator-2").create_token())
     page.expect_text("#identity", "operator-2")
+
+
+def test_sign_in_through_oidc_provider(deployment, page):
+    def sign_in(subject):
+        page.click_button("Read with single sign-on")
+        page.find_element(f"button[name=sub][value={subject}]").click()
+
+    with run_provider() as issuer, run_server(deployment, issuer) as url:
+        page.open_url(f"{url}/?code=planted&state=other")
+        page.expect_text("#login [role=alert]", "did not start that login")
+        sign_in("guest")
+        page.expect_text("#login [role=alert]", "none of the claims")
+        sign_in("member")
+        page.expect_text("#identity", "member@example.org")
+        page.reload_page()
+        page.expect_text("#centers", "accepting")
+        assert "code=" not in page.driver.current_url

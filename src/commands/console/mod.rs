@@ -9,8 +9,6 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 use url::Url;
 
-const TOKEN_LIFETIME: Duration = Duration::from_secs(12 * 3600);
-
 /// Print a link that signs in to the web console, and sign there with this profile's key.
 ///
 /// This terminal shows each order that the console asks to sign, and signs it only after you confirm it here.
@@ -19,18 +17,21 @@ pub struct Arguments {
     /// The address of `orbital serve`.
     #[arg(default_value = "http://127.0.0.1:8470")]
     url: Url,
+    /// How long the link's token is valid, in wall time.
+    #[arg(long, default_value = "12h", value_name = "DURATION", value_parser = super::token::parse_lifetime)]
+    valid_for: Duration,
     #[command(flatten)]
     client: ClientArguments,
 }
 
-pub fn run_command(Arguments { mut url, client }: Arguments) -> anyhow::Result<()> {
+pub fn run_command(Arguments { mut url, valid_for, client }: Arguments) -> anyhow::Result<()> {
     ensure!(
         matches!(url.scheme(), "http" | "https"),
         "URL is `{url}`, expected one that starts with http:// or https://"
     );
     client.run_session_from_saved_head(async |session| {
         signer::refresh_head(session).await;
-        let token = super::token::create_token(session, TOKEN_LIFETIME)?;
+        let token = super::token::create_token(session, valid_for)?;
         let socket = tokio::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
         let secret = hex::encode(rand::random::<[u8; 32]>());
         let (router, requests) = listener::create_router(&url.origin().ascii_serialization(), &secret)?;

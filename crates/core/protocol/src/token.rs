@@ -5,9 +5,13 @@ use crate::{
     derive::*,
     *,
 };
-use std::{fmt, str::FromStr};
+use std::{fmt, str::FromStr, time::Duration};
 
 const PREFIX: &str = "orbital1_";
+/// No server takes a token whose expiry is further ahead.
+pub const MAX_TOKEN_LIFETIME: Duration = Duration::from_secs(90 * 86_400);
+/// By how much the clock of a token's signer may be ahead of the server's.
+const MAX_CLOCK_OFFSET_S: u64 = 300;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Claims {
@@ -32,6 +36,8 @@ pub enum TokenError {
     Malformed,
     #[error("token expired at Unix time {0}")]
     Expired(u64),
+    #[error("token expires more than {0} s from now, which is this server's limit; create one with a shorter life")]
+    LifetimeTooLong(u64),
     #[error("token is not signed by the current key of principal {0}")]
     InvalidSignature(PrincipalId),
 }
@@ -52,13 +58,25 @@ impl AccessToken {
         context: &CryptoContext,
         registry: &Registry,
         now_unix_s: u64,
+        max_lifetime: Duration,
     ) -> Result<PrincipalId, TokenError> {
         let Claims { principal, expiry_unix_s } = self.claims;
         let key = registry.principals.get(&principal).map(|principal| principal.key);
         if !key.is_some_and(|key| context.verify_ed25519(&key, &self.claims, &self.signature)) {
             return Err(TokenError::InvalidSignature(principal));
         }
-        if now_unix_s >= expiry_unix_s { Err(TokenError::Expired(expiry_unix_s)) } else { Ok(principal) }
+        check_token_expiry(expiry_unix_s, now_unix_s, max_lifetime).map(|()| principal)
+    }
+}
+
+pub fn check_token_expiry(expiry_unix_s: u64, now_unix_s: u64, max_lifetime: Duration) -> Result<(), TokenError> {
+    let max_lifetime_s = max_lifetime.min(MAX_TOKEN_LIFETIME).as_secs();
+    match expiry_unix_s.saturating_sub(now_unix_s) {
+        0 => Err(TokenError::Expired(expiry_unix_s)),
+        remaining_s if remaining_s > max_lifetime_s + MAX_CLOCK_OFFSET_S => {
+            Err(TokenError::LifetimeTooLong(max_lifetime_s))
+        }
+        _ => Ok(()),
     }
 }
 

@@ -55,6 +55,10 @@ impl ApiError {
         Self::new(StatusCode::NOT_FOUND, "not-found", message)
     }
 
+    pub fn from_unauthorized(message: impl ToString) -> Self {
+        Self::new(StatusCode::UNAUTHORIZED, "unauthorized", message)
+    }
+
     pub fn from_temporary_failure(message: impl ToString) -> Self {
         Self::new(StatusCode::SERVICE_UNAVAILABLE, "retry", message)
     }

@@ -18,6 +18,7 @@ mod forks;
 mod freshness;
 mod indexer;
 mod metrics;
+mod oidc;
 mod overview;
 mod passed_checks;
 mod position;
@@ -28,4 +29,6 @@ mod server;
 mod state;
 
 pub use indexer::SearchRetention;
+pub use oidc::OidcOptions;
+pub use routes::credentials::AccessOptions;
 pub use server::{Server, ServerError, ServerOptions, TlsFiles};

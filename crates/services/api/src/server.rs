@@ -60,6 +60,8 @@ pub enum ServerError {
     TlsRequired(SocketAddr),
     #[error("cannot load the TLS certificate and key: {0}")]
     Tls(io::Error),
+    #[error("cannot use the OIDC issuer: {0}")]
+    Oidc(String),
     #[error("cannot serve on {address}: {cause}")]
     Listen { address: SocketAddr, cause: io::Error },
     #[error(transparent)]
@@ -98,6 +100,7 @@ impl Server {
         let (commands, archived_commands) =
             crate::command_archive::open_follower(&client, &profile.data_directory).await;
         let state = ServerState {
+            access: Default::default(),
             commands,
             archived_commands,
             utc: orbital_config::UtcScale::from_genesis(client.get_session().get_genesis()),
@@ -136,6 +139,13 @@ impl Server {
     /// Replaces the default retention. Only a first call, before [`Self::serve_requests`], has an effect.
     pub fn set_search_retention(&self, retention: crate::SearchRetention) {
         self.state.search_retention.get_or_init(|| retention);
+    }
+
+    /// Replaces the default, which takes only the tokens of principals. Only a first call has an effect.
+    pub fn set_access_options(&self, options: crate::AccessOptions) -> Result<(), ServerError> {
+        let policy = routes::credentials::AccessPolicy::new(options).map_err(ServerError::Oidc)?;
+        self.state.access.get_or_init(|| policy);
+        Ok(())
     }
 
     pub fn get_address(&self) -> SocketAddr {

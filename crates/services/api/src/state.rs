@@ -29,6 +29,7 @@ use tokio::sync::{Semaphore, watch};
 const DICTIONARY_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) struct ServerState {
+    pub access: OnceLock<crate::routes::credentials::AccessPolicy>,
     pub client: Client,
     pub clock: MissionClock,
     pub utc: UtcScale,

@@ -6,6 +6,7 @@ import { useEffect, useErrorBoundary, useState } from "preact/hooks";
 import { fetchJson, hasErrorCode } from "./api";
 import { Dashboard } from "./Dashboard";
 import { updateFragment, useFragment } from "./fragment";
+import { OidcLogin } from "./OidcLogin";
 import { SessionContext } from "./session";
 import { parseSigner, SignerContext } from "./signing/signer";
 import type { Identity } from "./types";
@@ -36,11 +37,15 @@ function App(): VNode {
     const match = TOKEN_PATTERN.exec(text.replace(/\s/g, ""));
     if (!match)
       return signOut("A token is orbital1_ and 152 hexadecimal digits. Paste the whole output of `orbital token`.");
+    storeToken(match[0]);
+  }
+
+  function storeToken(newToken: string): void {
     // The signer of an earlier link may have another principal's key.
     sessionStorage.clear();
     setSignerText(null);
-    sessionStorage.setItem(TOKEN_STORAGE_KEY, match[0]);
-    setToken(match[0]);
+    sessionStorage.setItem(TOKEN_STORAGE_KEY, newToken);
+    setToken(newToken);
   }
 
   const fragment = useFragment();
@@ -71,6 +76,7 @@ function App(): VNode {
         </label>
         <button class="primary">Sign in</button>
       </Form>
+      <OidcLogin onToken={storeToken} onError={signOut} />
       <p class="hint">
         <code>orbital token</code> prints a token, which can only read. To sign too, open the link that{" "}
         <code>orbital console {location.origin}</code> prints.

@@ -2,9 +2,9 @@
 
 use super::{
     Caller, Path, Query, SharedState,
+    credentials::Credential,
     entries::EntryBody,
     search::{SearchParameters, encode_batch},
-    verify_token,
 };
 use crate::{
     error::{ApiError, ApiResult},
@@ -22,7 +22,7 @@ use axum::{
     },
 };
 use orbital_client::{ClientError, EntryLocation, Subscription, SubscriptionCursor, VerifiedBatch};
-use orbital_protocol::{AccessToken, BatchProof, NodeId, ledger::MAX_BATCH_ENTRY_COUNT};
+use orbital_protocol::{BatchProof, NodeId, ledger::MAX_BATCH_ENTRY_COUNT};
 use orbital_search::Filter;
 use serde::Serialize;
 use std::{convert::Infallible, sync::Arc, time::Duration};
@@ -50,7 +50,7 @@ pub(super) enum EventFormat {
 pub(super) async fn subscribe_entries(
     State(state): SharedState,
     Extension(caller): Extension<Caller>,
-    Extension(token): Extension<AccessToken>,
+    Extension(token): Extension<Credential>,
     Extension(format): Extension<EventFormat>,
     Path(center): Path<NodeId>,
     Query(parameters): Query<SearchParameters<String>>,
@@ -88,7 +88,7 @@ pub(super) async fn subscribe_entries(
 
 struct EventSource {
     state: Arc<ServerState>,
-    token: AccessToken,
+    token: Credential,
     format: EventFormat,
     filter: Filter,
     subscription: Subscription,
@@ -118,7 +118,7 @@ impl EventSource {
     async fn receive_events(&mut self) -> ApiResult<Vec<Event>> {
         let Some(max_count) = self.skip_to_next_match().await else {
             sleep(INDEX_POLL_INTERVAL).await;
-            verify_token(&self.state, &self.token)?;
+            self.token.verify_caller(&self.state)?;
             return Ok(Vec::new());
         };
         let result = tokio::select! {
@@ -128,7 +128,7 @@ impl EventSource {
         match result {
             Ok(batch) => {
                 self.state.catch_up_with(Some(batch.start.log.center)).await?;
-                verify_token(&self.state, &self.token)?;
+                self.token.verify_caller(&self.state)?;
                 let is_end_matched = batch.leaves.last().is_some_and(|leaf| self.filter.matches_leaf(leaf));
                 let mut events = self.create_events(batch).await?;
                 if !is_end_matched && Instant::now() >= self.next_progress_time {
@@ -143,7 +143,7 @@ impl EventSource {
             }
             Err(error) if error.is_subscription_paused() => {
                 sleep(RETRY_DELAY).await;
-                verify_token(&self.state, &self.token)?;
+                self.token.verify_caller(&self.state)?;
                 Ok(Vec::new())
             }
             Err(error) => Err(error.into()),
@@ -177,10 +177,10 @@ impl EventSource {
     }
 }
 
-async fn wait_until_invalid(state: &ServerState, token: &AccessToken) -> ApiError {
+async fn wait_until_invalid(state: &ServerState, token: &Credential) -> ApiError {
     loop {
         sleep(TOKEN_CHECK_INTERVAL).await;
-        if let Err(error) = verify_token(state, token) {
+        if let Err(error) = token.verify_caller(state) {
             return error;
         }
     }

@@ -1,4 +1,4 @@
-//! The routes, and authentication for all of them except the health check and the static files.
+//! The routes, and authentication for all of them except the health check, the login and the static files.
 
 mod actions;
 mod bookings;
@@ -7,6 +7,7 @@ mod command_detail;
 mod command_lists;
 mod commands;
 mod conditions;
+pub(crate) mod credentials;
 mod drafts;
 mod entries;
 mod events;
@@ -35,12 +36,11 @@ use axum::{
     routing::{MethodRouter, get, post},
 };
 pub(crate) use commands::{apply_campaign_refusals, forecast_reports};
+use credentials::Credential;
 use events::EventFormat;
-use orbital_config::get_unix_time;
 use orbital_net::{PrincipalQuota, QuotaPermit};
 use orbital_protocol::{
-    AccessToken, MAX_CAMPAIGN_COMMAND_COUNT, MAX_COMMAND_PACKET_BYTES, MAX_IMAGE_BYTES, MAX_SUBMISSION_BYTES,
-    PrincipalId, TokenError,
+    MAX_CAMPAIGN_COMMAND_COUNT, MAX_COMMAND_PACKET_BYTES, MAX_IMAGE_BYTES, MAX_SUBMISSION_BYTES, PrincipalId,
 };
 use std::sync::Arc;
 
@@ -150,6 +150,7 @@ pub(crate) fn create_router(state: Arc<ServerState>) -> Router {
         .route_layer(middleware::from_fn_with_state(Arc::clone(&state), utc::convert_utc_parameters))
         .route_layer(require_token(HeadPolicy::Current))
         .merge(monitoring_routes)
+        .route("/v1/login", get(credentials::get_login).post(credentials::redeem_login))
         .route("/health", get(fleet::get_health))
         .route("/openapi.yaml", serve_file("application/yaml", include_str!("../../openapi.yaml")))
         .route("/", serve_file("text/html; charset=utf-8", include_str!("../../console/index.html")))
@@ -192,14 +193,14 @@ async fn admit_request(
     mut request: Request,
     next: Next,
 ) -> ApiResult<Response> {
-    let token = parse_token(&request).map_err(convert_token_error)?;
+    let token = Credential::from_headers(&state, request.headers()).await?;
     let path_center = path_parameters.iter().flatten().find(|(name, _)| *name == "center");
     let center = path_center.and_then(|(_, text)| text.parse().ok());
     match (state.catch_up_with(center).await, head_policy) {
         (Err(_), HeadPolicy::LastConfirmed) if state.heads.get_head_age().is_some() => {}
         (result, _) => result?,
     }
-    let caller = verify_token(&state, &token)?;
+    let caller = token.verify_caller(&state)?;
     if let Some(connection) = request.extensions().get::<ConnectionHandle>() {
         connection.mark_authenticated(caller.0);
     }
@@ -211,24 +212,4 @@ async fn admit_request(
     state.heads.saver.save_changes().await;
     read_generation.map_or(Ok(()), |generation| state.archived_commands.check_generation(generation))?;
     Ok(attach_permit(response, permit).await)
-}
-
-fn parse_token(request: &Request) -> Result<AccessToken, TokenError> {
-    let value = request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
-    match value.and_then(|value| value.split_once(' ')) {
-        Some((scheme, token)) if scheme.eq_ignore_ascii_case("Bearer") => token.trim().parse(),
-        _ => Err(TokenError::Malformed),
-    }
-}
-
-fn verify_token(state: &ServerState, token: &AccessToken) -> ApiResult<Caller> {
-    let session = state.client.get_session();
-    token
-        .verify(session.get_context(), &state.heads.get_client_registry(), get_unix_time().as_secs())
-        .map(Caller)
-        .map_err(convert_token_error)
-}
-
-fn convert_token_error(error: TokenError) -> ApiError {
-    ApiError::new(StatusCode::UNAUTHORIZED, "unauthorized", error)
 }
