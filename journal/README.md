@@ -12,6 +12,7 @@ were not measured with it.
 | | [released-formats](released-formats.md) | Data and known-answer bytes from the release, and why a round trip pins nothing |
 | | [format-4](format-4.md) | One format number in the registry, and room for the planned features |
 | | [keys-outside-the-process](keys-outside-the-process.md) | Tokens, ssh-agent, passphrases, and a console that never sees a key |
+| | [principal-limits](principal-limits.md) | An expiry that needs no clock |
 | | [sites](sites.md) | Several sites and antennas per center, and satellite numbers beyond 1,000 |
 | | [large-images](large-images.md) | Images of 64 MiB stay on the disk |
 | Ground | [ground-protocol](ground-protocol.md) | The choice of BFT protocol, by the disk syncs on the path of a receipt |

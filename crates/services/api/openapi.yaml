@@ -554,7 +554,7 @@ components:
             next_cursor: { type: string, description: Resumes the stream at the start of the next epoch. }
     RefusalReason:
       description: Why the caller may not approve, cancel or confirm.
-      enum: [null, missing-role, already-signed, already-approved, part-of-campaign, author-revoked, unsigned, orphaned, expired, wrong-incarnation,
+      enum: [null, missing-role, outside-limits, already-signed, already-approved, part-of-campaign, author-revoked, unsigned, orphaned, expired, wrong-incarnation,
              invalid, cancellation-requested, too-late, not-held, wrong-boot, not-cancellable, not-a-signer, unknown-target, nothing-to-cancel,
              no-group, not-approved, superseded, member-unreported]
     Actions:
@@ -746,7 +746,7 @@ components:
                 required: [kind, text]
                 properties:
                   kind:
-                    enum: [cancelled, contested, fork-lost, epoch-closed, unapprovable, deadline-passed, wrong-incarnation, voided, voiding-pending,
+                    enum: [cancelled, contested, fork-lost, epoch-closed, unapprovable, deadline-passed, wrong-incarnation, voided, voiding-pending, outside-limits,
                            cancellation-pending, cancellation-uncertain, cancellation-voided, predecessor-stopped, image-missing, stalled,
                            preempted, decision-pending, unselected, selection-pending]
                   text: { type: string }

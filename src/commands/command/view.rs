@@ -28,6 +28,7 @@ pub struct CommandView<'a> {
 impl<'a> CommandView<'a> {
     pub async fn from_drafts(session: &ClientSession, orders: &'a [CommandOrder]) -> anyhow::Result<Vec<Self>> {
         for order in orders {
+            session.client.check_own_limits(order)?;
             session.client.check_new_order(session.center, order).await?;
         }
         let orders = Vec::from_iter(orders);

@@ -56,6 +56,7 @@ impl ConsoleSigner<'_> {
                 let orders = texts.iter().map(|text| Ok(codec::decode::<CommandOrder>(&hex::decode(text)?)?));
                 let orders = orders.collect::<anyhow::Result<Vec<_>>>().context("an order is malformed")?;
                 self.print_orders(&orders).await?;
+                orders.iter().try_for_each(|order| client.check_own_limits(order))?;
                 self.require_confirmation(orders.len()).await?;
                 let signatures = orders.iter().map(|order| client.sign_statement(order)).collect::<Result<_, _>>()?;
                 self.confirmed_ids.extend(orders.iter().map(CommandOrder::compute_id));

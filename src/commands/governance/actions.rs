@@ -1,5 +1,6 @@
 //! The command-line form of each governance action.
 
+use super::limits::LimitArguments;
 use crate::commands::{client_session::ClientSession, input::parse_role, plan::loader::NameOptions};
 use anyhow::Context;
 use orbital_config::read_public_keys;
@@ -11,7 +12,7 @@ use std::path::PathBuf;
 /// Key arguments are public key files from `orbital key generate`. A principal or a governor can also have an OpenSSH one.
 #[derive(clap::Subcommand)]
 pub enum ActionArguments {
-    /// Add a principal, or replace its key and roles.
+    /// Add a principal, or replace its key and roles. Without a limit among the options, its number keeps its limits.
     SetPrincipal {
         id: PrincipalId,
         key: PathBuf,
@@ -20,6 +21,17 @@ pub enum ActionArguments {
         /// Of submitter, operator, approver, auditor, relay and planner.
         #[arg(long, required = true, value_delimiter = ',', value_parser = parse_role)]
         roles: Vec<Role>,
+        #[command(flatten)]
+        limits: LimitArguments,
+    },
+    /// Replace all limits of a principal. Satellites count none of its signatures outside them.
+    LimitPrincipal {
+        id: PrincipalId,
+        #[command(flatten)]
+        limits: LimitArguments,
+        /// Lift its limits.
+        #[arg(long, conflicts_with = "LimitArguments", required_unless_present = "LimitArguments")]
+        unlimited: bool,
     },
     /// Revoke a principal. Validators refuse its key once the operation is logged. Commands that it signed and that have not run lose its signature.
     RevokePrincipal { id: PrincipalId },
@@ -116,9 +128,23 @@ impl ActionArguments {
             })
         };
         Ok(vec![match *self {
-            Self::SetPrincipal { id, ref key, ref name, ref roles } => {
+            Self::SetPrincipal { id, ref key, ref name, ref roles, ref limits } => {
                 let principal = Principal { name: name.clone(), key: read_public_key(key)?, roles: roles.clone() };
-                GovernanceAction::SetPrincipal { id, principal }
+                let action = GovernanceAction::SetPrincipal { id, principal };
+                if !limits.is_empty() {
+                    return Ok(vec![action, limits.create_action(session, registry, id)?]);
+                }
+                if let Some(limits) = registry.get_principal_limits(id) {
+                    eprintln!(
+                        "Principal {id} keeps the limits {}; `limit-principal` changes them.",
+                        serde_json::to_string(limits)?
+                    );
+                }
+                action
+            }
+            Self::LimitPrincipal { id, ref limits, .. } => {
+                anyhow::ensure!(registry.principals.contains_key(&id), "principal {id} does not exist");
+                limits.create_action(session, registry, id)?
             }
             Self::RevokePrincipal { id } => {
                 let key = registry.principals.get(&id).with_context(|| format!("principal {id} does not exist"))?.key;

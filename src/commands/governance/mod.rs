@@ -3,6 +3,7 @@
 mod actions;
 mod hazard_file;
 mod key_replacement;
+mod limits;
 mod open_commands;
 mod preconditions;
 mod quorum;

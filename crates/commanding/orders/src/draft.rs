@@ -18,7 +18,7 @@ pub struct DraftContext {
 pub struct Schedule {
     /// The default is now.
     pub not_before: Option<TimeArgument>,
-    /// The default is 48 hours, and up to a minute more if `execute_at` is near their end.
+    /// The default is 48 hours or until the owner expires, and up to a minute more if `execute_at` is near their end.
     pub valid_for: Option<Duration>,
     /// Overrides `valid_for`.
     pub not_after: Option<TimeArgument>,
@@ -59,6 +59,12 @@ impl DraftContext {
             action,
         };
         let has_default_window = schedule.not_after.is_none() && schedule.valid_for.is_none();
+        let expiry = self.state.registry.get_principal_limits(self.owner).and_then(|limits| limits.expires_at);
+        if let Some(time) =
+            expiry.filter(|time| has_default_window && order.execute_at.is_none() && *time > not_before.max(self.now))
+        {
+            order.not_after = order.not_after.min(time);
+        }
         let window_result = reserve_start_time(&mut order, has_default_window, self.utc);
         self.check_order(&order).and(window_result)?;
         Ok(order)

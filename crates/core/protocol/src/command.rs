@@ -110,6 +110,8 @@ pub enum CommandError {
     #[error(transparent)]
     Certificate(#[from] CertificateError),
     #[error(transparent)]
+    Limit(#[from] LimitError),
+    #[error(transparent)]
     Format(#[from] FormatError),
     #[error(transparent)]
     Merkle(#[from] MerkleError),
@@ -150,7 +152,7 @@ impl SignedCommand {
     }
 
     /// Checks the order's limits and that it has the signatures that its class needs under `registry`.
-    /// Invalid signatures and those of revoked principals do not count.
+    /// Invalid signatures, those of revoked principals and those outside [`PrincipalLimits`] do not count.
     pub fn authorize(&self, context: &CryptoContext, registry: &Registry) -> Result<CommandClass, CommandError> {
         self.check_limits(registry)?;
         let signers = self.collect_valid_signers(context, registry);
@@ -163,9 +165,11 @@ impl SignedCommand {
         Ok(registry.hazard_table.classify_action(&self.order.action))
     }
 
-    /// Returns whether an operator and a different approver have signed.
+    /// Returns whether an operator and a different approver have signed, of whom neither is limited to routine commands.
     pub fn has_two_signers(&self, context: &CryptoContext, registry: &Registry) -> bool {
-        has_operator_and_approver(&self.collect_valid_signers(context, registry))
+        let signers =
+            self.list_valid_signers(context, registry).filter(|(id, _)| registry.permits_hazardous_orders(*id));
+        has_operator_and_approver(&Vec::from_iter(signers.map(|(_, principal)| principal)))
     }
 
     /// Returns whether the signers of this authorized cancellation may cancel `target`. Any operator may cancel a routine
@@ -211,7 +215,7 @@ impl SignedCommand {
         operator.map(|(id, _)| id).ok_or(CommandError::MissingOperator)
     }
 
-    /// Lists the principals of `registry` whose signatures are valid, in the order of `signatures`.
+    /// Lists the principals of `registry` whose signatures are valid and within their limits, in the order of `signatures`.
     pub fn list_valid_signers<'a>(
         &'a self,
         context: &'a CryptoContext,
@@ -219,6 +223,7 @@ impl SignedCommand {
     ) -> impl Iterator<Item = (PrincipalId, &'a Principal)> {
         self.signatures.iter().filter_map(|(id, signature)| {
             let principal = registry.principals.get(id)?;
+            registry.check_principal_limits(*id, &self.order).ok()?;
             self.verify_signature(context, *id, &principal.key, signature).then_some((*id, principal))
         })
     }

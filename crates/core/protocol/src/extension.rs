@@ -62,6 +62,7 @@ define_extensions! {
     /// The current XTCE dictionary, then former ones. Only gateways store them, and no rule depends on their content.
     2 => dictionaries: Vec<BlobId>,
     3 => format: FleetFormat,
+    4 => principal_limits: std::collections::BTreeMap<PrincipalId, PrincipalLimits>,
     /// The newest sets of endorsers, oldest first. A ruling accepts the endorsements of each.
     5 => endorser_sets: Vec<Endorsers>,
 }

@@ -26,6 +26,7 @@ pub struct FleetSpec {
     pub validator_count: u8,
     /// Names and roles of the principals 1, 2 and so on.
     pub principals: Vec<(String, Vec<Role>)>,
+    pub principal_limits: BTreeMap<PrincipalId, PrincipalLimits>,
     pub governance_key_count: u8,
     pub governance_threshold: u8,
     pub hazard_table: HazardTable,
@@ -60,6 +61,7 @@ impl FleetSpec {
                 ("auditor".into(), vec![Role::Auditor]),
                 ("relay".into(), vec![Role::Relay]),
             ],
+            principal_limits: BTreeMap::new(),
             governance_key_count: 3,
             governance_threshold: 2,
             hazard_table: HazardTable {
@@ -129,6 +131,7 @@ impl FleetSpec {
             extensions: RegistryExtensions {
                 dictionaries: Vec::from_iter(self.dictionary),
                 format: self.format,
+                principal_limits: self.principal_limits.clone(),
                 ..Default::default()
             },
             committee: Hashed::new(Committee::new(0, self.get_finality(), members)),

@@ -103,6 +103,11 @@ pub enum GovernanceAction {
     ConfirmLocks {
         logs: Vec<LogId>,
     },
+    /// Replaces the limits of the principal with that number, which may be registered later. It needs format 4.
+    SetPrincipalLimits {
+        id: PrincipalId,
+        limits: PrincipalLimits,
+    },
 }
 
 /// Actions that take effect together or not at all, with the exceptions that [`OperationResult`] names.
@@ -317,6 +322,7 @@ impl Draft {
                     .remove(&id)
                     .ok_or_else(|| GovernanceError::NotFound(format!("principal {id}")))?;
             }
+            GovernanceAction::SetPrincipalLimits { id, limits } => self.registry.set_principal_limits(id, limits)?,
             GovernanceAction::SetSatellite { id, keys } => {
                 if self.committee.get_satellite_keys(id).is_none() {
                     self.registry.proposers.push(id);

@@ -94,6 +94,7 @@ enum Subject {
     Setting(u8),
     /// The finality mode and the endorsers.
     Finality,
+    PrincipalLimits(PrincipalId),
 }
 
 /// Which actions of an operation are applied.
@@ -222,6 +223,7 @@ impl GovernanceAction {
             Self::SetSatellite { id, .. } | Self::RetireSatellite { id } | Self::SetGateway { center: id, .. } => {
                 Some(Subject::Node(id))
             }
+            Self::SetPrincipalLimits { id, .. } => Some(Subject::PrincipalLimits(id)),
             Self::ReplaceValidators { center, .. } => Some(Subject::Validators(center)),
             Self::SetHazardTable { .. }
             | Self::SetContactPlan { .. }

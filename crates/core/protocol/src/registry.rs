@@ -179,6 +179,7 @@ impl Registry {
         let center_count = if has_format_4 { self.list_active_centers().count() } else { self.centers.len() };
         check_count("center_count", center_count, 1, MAX_CENTER_COUNT)?;
         check_count("principal_count", self.principals.len(), 0, MAX_PRINCIPAL_COUNT)?;
+        check_count("limited principal_count", self.extensions.principal_limits.len(), 0, MAX_PRINCIPAL_COUNT)?;
         check_count("proposer_count", self.proposers.len(), 1, usize::from(u16::MAX))?;
         check_count("governance key_count", self.governance_keys.keys.len(), 1, u8::MAX.into())?;
         check_count("governance threshold", self.governance_keys.threshold.into(), 1, self.governance_keys.keys.len())?;

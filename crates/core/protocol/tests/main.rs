@@ -11,6 +11,7 @@ mod membership;
 mod order;
 mod outcome_chain;
 mod principal_keys;
+mod principal_limits;
 mod registry_history;
 mod root_state;
 mod sequences;

@@ -297,7 +297,9 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
     /// Takes a submission that has passed [`NodeView::check_submission`].
     pub fn handle_submission(&mut self, reply_address: ReplyAddress, submission: SharedSubmission) {
         match self.epochs.get_mut(&submission.submission.log) {
-            Some(epoch) => epoch.handle_submission(reply_address, submission, &mut self.effects),
+            Some(epoch) => {
+                epoch.handle_submission(self.clocks.mission_time, reply_address, submission, &mut self.effects)
+            }
             None => self
                 .effects
                 .replies

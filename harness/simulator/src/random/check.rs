@@ -19,6 +19,7 @@ impl RandomRun {
         if let Some(operation) = simulation.find_unapplied_operation() {
             bail!("the governance operation with {:?} never took effect", operation.order);
         }
+        self.check_excess_orders(simulation)?;
         self.check_admissions(simulation)?;
         self.check_plan_agreement(simulation)?;
         simulation.check_closed_logs()?;

@@ -40,6 +40,8 @@ pub(super) enum Disruption {
         satellite: NodeId,
         count: usize,
     },
+    /// An order outside the limits of its signer, logged at this center.
+    ExcessOrder(NodeId, super::principals::Excess),
     /// The auditor at this center reads every log.
     ReadAudit(NodeId),
     /// The validators never run again, and the gateway loses its disk.
@@ -74,6 +76,7 @@ pub(super) enum Operation {
     /// The new center runs only if the scenario has it.
     AddCenter,
     AddPrincipal,
+    LimitApprover(PrincipalLimits),
     RevokeAuditor,
     RevokePlanner,
     /// Adds a routine rule, and declares it a recovery rule.
@@ -118,6 +121,10 @@ impl Disruption {
                 let entry = sign_flood_cancellation(scenario, simulation, satellite, index);
                 simulation.submit_entry(center, Branch::First, entry)
             }),
+            &Self::ExcessOrder(center, excess) => {
+                let entry = excess.sign_entry(simulation);
+                simulation.submit_entry(center, Branch::First, entry)
+            }
             &Self::ReadAudit(center) => simulation.ground.start_read_audit(&mut simulation.context, center),
             &Self::CenterDestruction(center) => {
                 simulation.restart_node(center, DiskState::Empty);
@@ -234,6 +241,9 @@ impl Operation {
             Self::AddPrincipal => {
                 let principal = Principal { name: "operator-3".into(), key: keys.ed25519, roles: vec![Role::Operator] };
                 vec![SetPrincipal { id: NEW_PRINCIPAL, principal }]
+            }
+            Self::LimitApprover(ref limits) => {
+                vec![SetPrincipalLimits { id: FleetSpec::SECOND_OPERATOR, limits: limits.clone() }]
             }
             Self::RevokeAuditor => {
                 let key = fleet.create_signer(KeyOwner::Principal(AUDITOR)).get_ed25519_key();

@@ -45,6 +45,11 @@ pub(super) fn has_groups(seed: u64) -> bool {
     seed / FAMILY_SEED_COUNT / 8 >= 2
 }
 
+/// From the fourth repetition on.
+pub(super) fn has_limited_principals(seed: u64) -> bool {
+    seed / FAMILY_SEED_COUNT / 8 >= 3
+}
+
 impl RandomRun {
     /// Adds two uploads for the targets of other commands. A member follows the one before it in every second upload, and a
     /// quarter of the members are cancelled.

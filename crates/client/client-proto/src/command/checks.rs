@@ -46,6 +46,12 @@ impl Client {
         Ok(signer.check_approval(&report, target.as_ref())?.effect)
     }
 
+    /// Fails if this client's signature on `order` would not count.
+    pub fn check_own_limits(&self, order: &CommandOrder) -> Result<(), ClientError> {
+        let registry = &self.get_session().get_head().state.registry;
+        Ok(registry.check_principal_limits(self.get_principal()?, order).map_err(CommandRefusal::from)?)
+    }
+
     /// Returns the link for [`CommandOrder::set_group_link`] of an order that replaces command `id`, or is an alternative to it.
     pub async fn draft_group_link(
         &self,

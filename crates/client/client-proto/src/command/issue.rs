@@ -237,6 +237,7 @@ impl Submitter {
     }
 
     fn check_new_command(&self, command: SignedCommand) -> Result<SignedCommand, ClientError> {
+        self.get_client().check_own_limits(&command.order)?;
         match self.authorize_command(&command) {
             Ok(_) | Err(CommandError::MissingApprover) => Ok(command),
             Err(error) => Err(error.into()),

@@ -32,6 +32,7 @@ impl SignerContext {
         let order = &report.command.order;
         if report.find_awaited_owner(&self.state.registry) == Some(self.principal) {
             report.check_approvability(&self.state, self.now)?;
+            self.check_limits(order)?;
             let effect = match order.needs_two_signers(&self.state.registry) {
                 true => SignatureEffect::RequestApproval,
                 false => SignatureEffect::Release,
@@ -67,6 +68,9 @@ impl SignerContext {
     pub fn check_cancellation<'a>(&self, report: &'a CommandReport) -> Result<Permission<'a>, CommandRefusal> {
         self.check_cancellable(report)?;
         let order = &report.command.order;
+        let mut cancellation = order.create_cancellation([0; 16]);
+        cancellation.extensions.needs_approver = order.needs_two_signers(&self.state.registry);
+        self.check_limits(&cancellation)?;
         let has_authority = !order.needs_two_signers(&self.state.registry)
             || order.extensions.owner == Some(self.principal)
             || self.is_signer(&report.signers)
@@ -99,6 +103,7 @@ impl SignerContext {
     pub fn check_confirmation<'a>(&self, report: &'a CommandReport) -> Result<Permission<'a>, CommandRefusal> {
         let boot = self.check_confirmable(report)?;
         let order = &report.command.order;
+        self.check_limits(&order.create_confirmation([0; 16], boot, report.class))?;
         let confirmation = order.create_confirmation([0; 16], boot, CommandClass::Hazardous);
         if let Some(request) = self.find_approvable_request(&report.confirmations, confirmation) {
             return Ok(Permission { effect: SignatureEffect::Confirm, report, request: Some(request) });
@@ -177,7 +182,14 @@ impl SignerContext {
             return Err(CommandRefusal::AlreadySigned(report.id));
         }
         self.require_role(Role::Approver)?;
-        self.check_group_approval(report)
+        self.check_group_approval(report)?;
+        self.check_limits(&report.command.order)
+    }
+
+    /// Fails if the principal has expired, or if its signature on `order` would not count.
+    pub fn check_limits(&self, order: &CommandOrder) -> Result<(), CommandRefusal> {
+        self.state.registry.check_principal_expiry(self.principal, self.now)?;
+        Ok(self.state.registry.check_principal_limits(self.principal, order)?)
     }
 
     fn check_cancellable(&self, report: &CommandReport) -> Result<(), CommandRefusal> {
@@ -287,10 +299,20 @@ impl CommandReport {
         if self.is_for_earlier_incarnation(state) && !order.action.is_cancellation() {
             return Err(CommandRefusal::WrongIncarnation { command, satellite: order.satellite });
         }
-        if !has_operator(&state.registry, &self.signers) && self.find_awaited_owner(&state.registry).is_none() {
-            return Err(CommandRefusal::AuthorRevoked(command));
+        let mut signers = self.signers.clone();
+        signers.retain(|signer| state.registry.check_principal_limits(signer.principal, order).is_ok());
+        if !has_operator(&state.registry, &signers) && self.find_awaited_owner(&state.registry).is_none() {
+            return Err(self
+                .find_exceeded_limit(&state.registry)
+                .map_or(CommandRefusal::AuthorRevoked(command), Into::into));
         }
         Ok(())
+    }
+
+    /// Returns the first limit because of which one of the signatures does not count.
+    pub fn find_exceeded_limit(&self, registry: &Registry) -> Option<LimitError> {
+        let mut signers = list_current_signers(registry, &self.signers);
+        signers.find_map(|(id, _)| registry.check_principal_limits(id, &self.command.order).err())
     }
 }
 

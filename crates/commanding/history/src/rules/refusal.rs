@@ -7,6 +7,8 @@ use orbital_protocol::*;
 pub enum CommandRefusal {
     #[error("principal {principal} lacks the {} role", format!("{role:?}").to_lowercase())]
     MissingRole { principal: PrincipalId, role: Role },
+    #[error(transparent)]
+    OutsideLimits(#[from] LimitError),
     #[error("you have already signed command {0}; a different operator must be its approver")]
     AlreadySigned(CommandId),
     #[error("command {command} needs no further signature: it is {stage}")]
@@ -80,6 +82,7 @@ impl CommandRefusal {
     pub fn get_reason(&self) -> &'static str {
         match self {
             Self::MissingRole { .. } => "missing-role",
+            Self::OutsideLimits(_) => "outside-limits",
             Self::AlreadySigned(_) => "already-signed",
             Self::AlreadyApproved { .. } => "already-approved",
             Self::PartOfCampaign(_) => "part-of-campaign",

@@ -29,6 +29,8 @@ pub enum Obstacle {
     WrongIncarnation,
     /// It was authorized, and no copy of it is under the newest registry, or its target is retired.
     Voided,
+    /// The cause of [`Self::Voided`], which it follows.
+    OutsideLimits(LimitError),
     /// An authorized cancellation is on its way.
     CancellationPending,
     /// An authorized cancellation is contested or orphaned. The gate applies it, but only if a gateway has received it.
@@ -61,6 +63,7 @@ impl Obstacle {
             Self::DeadlinePassed => "deadline-passed",
             Self::WrongIncarnation | Self::Stalled(StallCause::RejoinPending) => "wrong-incarnation",
             Self::Voided => "voided",
+            Self::OutsideLimits(_) => "outside-limits",
             Self::CancellationPending => "cancellation-pending",
             Self::CancellationUncertain => "cancellation-uncertain",
             Self::CancellationVoided => "cancellation-voided",
@@ -94,6 +97,7 @@ impl fmt::Display for Obstacle {
             Self::ForkLost => "It lost a fork and is never replayed.",
             Self::EpochClosed => "Governance closed its center's epoch before it was root-final, and it is never replayed.",
             Self::Unapprovable(refusal) => return write!(formatter, "It has no approval and gets none: {refusal}."),
+            Self::OutsideLimits(cause) => return write!(formatter, "A signature no longer counts: {cause}."),
             Self::DeadlinePassed => "Its last start time has passed.",
             Self::WrongIncarnation => "The satellite has lost its disk, and refuses the orders that were issued before.",
             Self::Voided => "A governance operation has voided it, which the satellite may not know yet.",
@@ -187,6 +191,9 @@ impl CommandReport {
             obstacles.extend((now > order.get_start_deadline()).then_some(Obstacle::DeadlinePassed));
             obstacles.extend(self.is_for_earlier_incarnation(state).then_some(Obstacle::WrongIncarnation));
             obstacles.extend((!self.release.has_valid_copy || is_retired).then_some(Obstacle::Voided));
+            if !self.release.has_valid_copy {
+                obstacles.extend(self.find_exceeded_limit(&state.registry).map(Obstacle::OutsideLimits));
+            }
             obstacles.extend(self.find_cancellation_obstacle());
         }
         obstacles.extend(self.find_group_obstacle());

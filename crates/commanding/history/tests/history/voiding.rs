@@ -215,3 +215,17 @@ fn keep_cancellation_effective_although_its_replaced_key_is_not_in_genesis() {
     assert_ne!(obstacle, Some(Obstacle::CancellationVoided));
     assert!(ledger.create_report(&command).find_effective_cancellation().is_some());
 }
+
+#[test]
+fn name_limit_that_voids_burn() {
+    let limits = PrincipalLimits { class: Some(CommandClass::Routine), ..Default::default() };
+    let action = GovernanceAction::SetPrincipalLimits { id: APPROVER, limits };
+    assert!(matches!(list_causes(|_| action.clone()), [Some(ApprovalLost), None, None, Some(PredecessorVoided(_))]));
+
+    let mut ledger = Ledger::new();
+    let burn = ledger.log_burn(HOME);
+    ledger.apply_governance(action);
+    let cause = LimitError::Class { principal: APPROVER, class: CommandClass::Routine };
+    let status = ledger.derive_status(&ledger.create_report(&burn), ledger.now);
+    assert_eq!(status.obstacles, [Obstacle::Voided, Obstacle::OutsideLimits(cause)]);
+}

@@ -217,6 +217,7 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
 
     pub fn handle_submission(
         &mut self,
+        now: orbital_protocol::MissionTime,
         reply_address: ReplyAddress,
         submission: SharedSubmission,
         effects: &mut Effects<Log, ReplyAddress>,
@@ -229,8 +230,10 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
                 let result = if self.view.is_disk_full {
                     Err(Refusal::StorageFailure("the disk is full".into()))
                 } else if is_new {
-                    let format = self.view.prover.get_knowledge().snapshot.state.registry.get_format();
-                    self.cancellation_usage.check_submission(&submission.submission, format)
+                    let registry = &self.view.prover.get_knowledge().snapshot.state.registry;
+                    let limits = registry.check_submission_limits(&submission.submission, now);
+                    (limits.map_err(|error| Refusal::Invalid(error.to_string())))
+                        .and(self.cancellation_usage.check_submission(&submission.submission, registry.get_format()))
                 } else {
                     Ok(())
                 };

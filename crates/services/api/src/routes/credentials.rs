@@ -53,7 +53,9 @@ impl Credential {
                 token.verify(context, &state.heads.get_client_registry(), now_unix_s, max_lifetime)
             }
         };
-        result.map(Caller).map_err(ApiError::from_unauthorized)
+        let principal = result.map_err(ApiError::from_unauthorized)?;
+        let result = state.heads.get_client_registry().check_principal_expiry(principal, state.clock.get_time());
+        result.map(|()| Caller(principal)).map_err(ApiError::from_unauthorized)
     }
 }
 

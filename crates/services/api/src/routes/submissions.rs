@@ -66,6 +66,10 @@ impl FromRequest<Arc<ServerState>> for SubmissionRequest {
         if !session.get_context().scheme.verify_ed25519(&[claim]) {
             return Err(ApiError::from_invalid_request("the submission's signature is invalid"));
         }
+        for order in signed.submission.entries.iter().filter_map(Entry::get_order) {
+            let result = session.get_head().state.registry.check_principal_limits(caller.0, order);
+            result.map_err(ApiError::from_forbidden)?;
+        }
         Ok(Self { state: Arc::clone(state), caller, signed })
     }
 }
