@@ -31,6 +31,7 @@ waits for. A rejoin request comes from a satellite that may hold only genesis.
 | Satellites that do not vote | Candidates in the committee |
 | Large registries and long histories | Differences, chunks, and heads that start from a trusted one |
 | Orders that are valid only while routine | Order extension 135 |
+| Countersignatures | The same order, logged again with one more signature. The gate takes a copy with more signers, and repeats its acceptance with it: a root head can overtake the copy, so only that link makes a revocation safe |
 | [Limits of principals](principal-limits.md) | Registry extension 4, by principal number. `Principal` keeps its encoding, which old operations fix |
 
 ## Room for the planned parts
@@ -41,7 +42,6 @@ These were sketched so that none needs another kind of change than appending a t
 |---|---|
 | Command sequences | An entry with the shared fields and a list of times and packets, under one signature. A command's identifier derives from the sequence's hash and its index, so a cancellation names it like any other. One chain link holds the outcomes of a range |
 | Replacements, alternatives | Order extensions: the replaced identifier; a group, an index and a default. A selection is a control order with two signers |
-| Countersignatures | The same order, logged again with another approver. Gates already judge every copy |
 | Attachments | An order extension with the file's digest |
 | Endorsements | A finality mode of the committee with its endorsers, a block item and a flag in the log's record |
 | Past epochs behind a Merkle root | The state keeps active logs and the root of closed ones, which `records_root` includes |

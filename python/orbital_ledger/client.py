@@ -53,7 +53,7 @@ class CommandStatus:
     # The server's unproven name of the author, and its count of the image's bytes that were sent.
     author: str | None = None
     image_sent_bytes: int | None = None
-    # For "approve", "cancel" and "confirm": "is_allowed", the "effect" of a signature or the "reason", and a "text".
+    # For "approve", "countersign", "cancel" and "confirm": "is_allowed", the "effect" of a signature or the "reason", and a "text".
     actions: Json = field(default_factory=dict)
     # The cancellation that may still stop the command, also if it lacks its second signature.
     cancellation_request: Json | None = None
@@ -260,6 +260,13 @@ class Client:
         """Add this principal's signature. Read the order with get_command first."""
         command = _extract_command(self.get_command(command_id).command, command_id)
         return self._submit_approval(command_id, command)
+
+    def countersign_command(self, command_id: str) -> VerifiedEntry:
+        """Add a further signature to an approved command. Once that is on board, it outlasts an earlier signer's revocation."""
+        _, report, order = self._prepare_request(command_id, "countersign")
+        signers = {signer["principal"] for signer in report["signers"] if signer["key_removed_at_ms"] is None}
+        signatures = [item for item in report["command"]["signatures"] if item[0] in signers]
+        return self._submit_command(f"commands/{command_id}/countersignatures", order, signatures)
 
     def cancel_command(self, command_id: str) -> str:
         """Log a cancellation and return its identifier. It holds only once the outcome is "cancelled".

@@ -393,6 +393,13 @@ paths:
       summary: Log a submission of the command with the operator's and an approver's signatures, unless its cancellation has been logged.
       requestBody: { $ref: "#/components/requestBodies/Submission" }
       responses: *submitted
+  /v1/centers/{center}/commands/{id}/countersignatures:
+    parameters: [{ $ref: "#/components/parameters/Center" }, { $ref: "#/components/parameters/Command" }]
+    post:
+      operationId: countersignCommand
+      summary: Log a submission of an approved command with its present signatures and the caller's. The caller is in `pending_countersigners` until that copy is on board.
+      requestBody: { $ref: "#/components/requestBodies/Submission" }
+      responses: *submitted
   /v1/head:
     get:
       operationId: getHead
@@ -554,11 +561,11 @@ components:
             next_cursor: { type: string, description: Resumes the stream at the start of the next epoch. }
     RefusalReason:
       description: Why the caller may not approve, cancel or confirm.
-      enum: [null, missing-role, outside-limits, already-signed, already-approved, part-of-campaign, author-revoked, unsigned, orphaned, expired, wrong-incarnation,
+      enum: [null, missing-role, outside-limits, already-signed, already-approved, not-countersignable, part-of-campaign, author-revoked, unsigned, orphaned, expired, wrong-incarnation,
              invalid, cancellation-requested, too-late, not-held, wrong-boot, not-cancellable, not-a-signer, unknown-target, nothing-to-cancel,
              no-group, not-approved, superseded, member-unreported]
     Actions:
-      description: Whether the token's principal may `approve`, `cancel` and, except for a campaign, `confirm` now. A single command also has `replace`, `add_alternative`, `select` and `select_none`.
+      description: Whether the token's principal may `approve`, `cancel` and, except for a campaign, `confirm` and `countersign` now. A single command also has `replace`, `add_alternative`, `select` and `select_none`.
       type: object
       required: [approve, cancel]
       additionalProperties:
@@ -568,7 +575,7 @@ components:
           is_allowed: { type: boolean }
           effect:
             description: What the signature does. The order of a request must have `needs_approver`.
-            enum: [null, release, cancel, confirm, request-cancellation, request-confirmation, request-approval,
+            enum: [null, release, cancel, confirm, request-cancellation, request-confirmation, request-approval, countersign,
                    select, select-none, request-selection, request-selection-of-none]
           request: { type: [string, "null"], description: Another person's request. Approve it instead of issuing a new order. }
           reason: { $ref: "#/components/schemas/RefusalReason" }
@@ -730,6 +737,7 @@ components:
           description: Signed only with a key that had been replaced when they were logged. They set no stage.
           items: { type: object, required: [command, center, satellite, kind, time] }
         actions: { $ref: "#/components/schemas/Actions" }
+        pending_countersigners: { type: array, items: { type: object, required: [principal, name] } }
         explanation:
           description: What is known about the command, what it waits for and until when.
           type: object

@@ -68,6 +68,10 @@ impl Operators {
         (order, image)
     }
 
+    pub fn get_order(&self, index: usize) -> Option<&CommandOrder> {
+        Some(&self.commands.get(&index)?.order)
+    }
+
     /// Records the order of the scenario's command with `index`.
     pub fn record_order(&mut self, index: usize, order: CommandOrder) {
         let command =

@@ -1,6 +1,7 @@
 //! `orbital command`: issues, approves, cancels, confirms and tracks commands to satellites.
 
 mod clocks;
+mod countersign;
 mod dictionary;
 mod history;
 mod issue;
@@ -39,6 +40,8 @@ enum Action {
     ///
     /// A hazardous packet from a mission gate needs this twice: from the gate's operator, and then from an approver.
     Approve(TrackArguments),
+    /// Add a further signature to approved commands, so that they still run after one of their signers is revoked.
+    Countersign(countersign::CountersignArguments),
     /// Ask the satellite not to execute a command. That holds only once the satellite has signed the cancellation.
     ///
     /// A hazardous command is cancelled by one of its own signers, or by two people who each run this.
@@ -95,6 +98,7 @@ pub fn run_command(Arguments { action, client }: Arguments) -> anyhow::Result<()
             approve_command(session, arguments.id).await?;
             session.finish_logged_order("command", arguments, report_command(session, arguments).await)
         }
+        Action::Countersign(arguments) => countersign::countersign_commands(session, arguments).await,
         Action::Cancel(arguments) => cancel_command(session, arguments).await,
         Action::Confirm(arguments) => confirm_command(session, arguments).await,
         Action::Select { track, none } => select_command(session, track, none).await,

@@ -134,7 +134,7 @@ impl OrderFormat {
         let stage = view
             .report
             .filter(|report| report.is_authorized)
-            .map_or(CommandStage::AwaitingApproval, |report| report.stage);
+            .map_or(CommandStage::AwaitingApproval, CommandReport::get_copy_stage);
         text.extend(self.format_forecast(view.progress, view.class, stage).map(|forecast| format!("\n{forecast}")));
         let is_decision = matches!(order.get_group_role(), GroupRole::Replacement | GroupRole::Selection);
         if is_decision && view.progress.forecast.is_some_and(|forecast| forecast.warning.is_some()) {
@@ -152,6 +152,13 @@ impl OrderFormat {
 
     fn write_events(&self, text: &mut String, report: &CommandReport) -> anyhow::Result<()> {
         write!(text, "\n  signed by  {}", format_signers(&report.signers, report.logged_at, self.utc))?;
+        for signer in report.list_pending_countersigners() {
+            write!(
+                text,
+                "\n             {} has countersigned, which is not reported as on board",
+                escape_text(&signer.name)
+            )?;
+        }
         write!(text, "\n  entry      {}, index {}, {}", report.location.log, report.location.index, report.status)?;
         if let Some(location) = report.claimed_location {
             write!(

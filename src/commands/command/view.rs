@@ -104,6 +104,7 @@ impl<'a> CommandView<'a> {
         let create_draft = || json!({"class": self.class, "command": {"order": self.order, "signatures": []}});
         let mut value = self.report.map_or_else(create_draft, |report| json!(report));
         value["decoded"] = json!(self.decoded);
+        value["pending_countersigners"] = json!(self.report.map(CommandReport::list_pending_countersigners));
         value["forecast"] = json!(self.progress.forecast);
         value["miss_probability"] = json!(self.progress.miss_probability);
         value["image_sent_bytes"] = json!(self.progress.image_sent_bytes);

@@ -68,7 +68,8 @@ impl OpenCommands {
         ensure!(
             self.are_kept || may_void,
             "the operation {verb} {} open commands, so nothing was changed; pass --void-commands to consent, or draft or \
-             submit with --keep-commands to let them end first",
+             submit with --keep-commands to let them end first. Another approver can keep a hazardous one with \
+             `orbital command countersign`",
             self.items.len()
         );
         Ok(())

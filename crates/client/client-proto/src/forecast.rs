@@ -111,10 +111,10 @@ impl ForecastSubject {
     }
 
     fn from_report(report: &CommandReport, now: MissionTime) -> Self {
-        let CommandReport { stage, location, logged_at, ref command, .. } = *report;
-        let subject = match stage {
+        let CommandReport { location, logged_at, ref command, .. } = *report;
+        let subject = match report.get_copy_stage() {
             CommandStage::AwaitingApproval => Self::from_unapproved_order(&command.order, location.log, now),
-            _ => Self::new(&command.order, stage, location, logged_at),
+            stage => Self::new(&command.order, stage, location, logged_at),
         };
         // The target ends the other members when it accepts a replacement that is ready.
         let group = report.group.as_ref().filter(|_| report.outcomes.is_empty() || command.order.predecessor.is_some());
@@ -204,7 +204,7 @@ impl Client {
         reports: &[&CommandReport],
         now: MissionTime,
     ) -> ContactPlan {
-        let is_new = |report: &&&CommandReport| match report.stage {
+        let is_new = |report: &&&CommandReport| match report.get_copy_stage() {
             CommandStage::AwaitingApproval => true,
             stage => stage == CommandStage::AwaitingRoot && now < report.logged_at.add_ms(PLANNING_DELAY_MS),
         };

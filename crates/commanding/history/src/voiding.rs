@@ -8,6 +8,8 @@ use std::collections::BTreeMap;
 pub enum VoidingCause {
     #[error("its approval becomes invalid, or it comes to need one")]
     ApprovalLost,
+    #[error("a countersignature keeps it valid only once its satellite has reported that as on board")]
+    CountersignaturePending,
     #[error("its operator's signature becomes invalid")]
     OperatorLost,
     #[error("it becomes invalid: {0}")]
@@ -104,6 +106,11 @@ impl StateChange<'_> {
             }
         });
         let needs_two_signers = |state: &RootState| report.command.order.needs_two_signers(&state.registry);
+        let has_valid_other_copy = || {
+            let mut copies = report.authority.other_copies.iter();
+            !report.list_pending_countersigners().is_empty()
+                && copies.any(|(copy, _)| copy.authorize(self.context, &self.after.registry).is_ok())
+        };
         match (before, after) {
             (Err(CommandError::MissingApprover), Ok(_)) if !needs_two_signers(self.after) => {
                 Some(VoidingCause::BecomesRoutine)
@@ -111,6 +118,7 @@ impl StateChange<'_> {
             (Err(_), Ok(_)) => Some(VoidingCause::Revived),
             (Err(error), _) if error != CommandError::MissingApprover => None,
             (Ok(CommandClass::Routine), Ok(CommandClass::Hazardous)) => Some(VoidingCause::BecomesHazardous),
+            (Ok(_), Err(_)) if has_valid_other_copy() => Some(VoidingCause::CountersignaturePending),
             (Ok(_), Err(CommandError::MissingApprover)) => Some(VoidingCause::ApprovalLost),
             (_, Ok(_) | Err(CommandError::MissingApprover)) => self.find_cause_outside_signatures(report),
             (_, Err(CommandError::MissingOperator)) => Some(VoidingCause::OperatorLost),

@@ -229,8 +229,8 @@ impl Observer {
         let Some((time, stage, is_terminal)) = earlier.filter(|(time, ..)| *time < reading.start_time) else {
             return Ok(());
         };
-        let needs_new_approval = status.stage == CommandStage::AwaitingApproval
-            && (status.obstacles.contains(&Obstacle::Voided) || self.is_approval_lost(report.id, now));
+        let needs_new_approval =
+            status.stage == CommandStage::AwaitingApproval && self.is_approval_lost(report.id, now);
         let is_kept = if is_terminal {
             status.is_terminal
                 && (status.stage == stage || status.may_have_run || stage == CommandStage::OutcomeUnknown)

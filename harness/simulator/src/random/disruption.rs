@@ -42,6 +42,8 @@ pub(super) enum Disruption {
     },
     /// An order outside the limits of its signer, logged at this center.
     ExcessOrder(NodeId, super::principals::Excess),
+    /// A third approver signs the command with this index, at its center.
+    Countersignature(usize),
     /// The auditor at this center reads every log.
     ReadAudit(NodeId),
     /// The validators never run again, and the gateway loses its disk.
@@ -124,6 +126,12 @@ impl Disruption {
             &Self::ExcessOrder(center, excess) => {
                 let entry = excess.sign_entry(simulation);
                 simulation.submit_entry(center, Branch::First, entry)
+            }
+            &Self::Countersignature(index) => {
+                let entry = super::principals::countersign_command(scenario, simulation, index);
+                entry.map_or(Ok(()), |entry| {
+                    simulation.submit_entry(scenario.commands[index].center, Branch::First, entry)
+                })
             }
             &Self::ReadAudit(center) => simulation.ground.start_read_audit(&mut simulation.context, center),
             &Self::CenterDestruction(center) => {

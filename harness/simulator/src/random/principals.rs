@@ -1,4 +1,4 @@
-//! Limited principals, and orders that exceed their limits.
+//! Limited principals, orders that exceed their limits, and countersignatures.
 
 use super::disruption::{Disruption, Operation};
 use super::{HOUR_MS, RandomRun, choose};
@@ -6,11 +6,13 @@ use crate::Simulation;
 use anyhow::ensure;
 use orbital_fixtures::TestFleet;
 use orbital_protocol::*;
+use orbital_scenario::{CommandKind, Scenario};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
 /// Has the roles of an operator and an approver, for routine commands to satellite 1 until [`EXPIRY`].
 const LIMITED_OPERATOR_NAME: &str = "limited-operator";
+const DEPUTY_NAME: &str = "deputy";
 const EXPIRY: MissionTime = MissionTime(20 * HOUR_MS);
 /// No command of a scenario has a nonce from here on.
 const FIRST_NONCE: u128 = 1 << 100;
@@ -43,6 +45,20 @@ impl Excess {
     }
 }
 
+/// Returns the command with `index` under the signatures of both operators and a third approver.
+pub(super) fn countersign_command(scenario: &Scenario, simulation: &Simulation, index: usize) -> Option<Entry> {
+    // A copy of a command without a receipt could be its first entry.
+    simulation.get_observer().get_command_entry(index)?;
+    let keys = simulation.get_keys();
+    let deputy = find_principal(&keys.genesis.registry, DEPUTY_NAME);
+    let order = simulation
+        .get_operators()
+        .get_order(index)
+        .filter(|_| !scenario.does_center_fork(scenario.commands[index].center))?;
+    let signers = [FleetSpec::FIRST_OPERATOR, FleetSpec::SECOND_OPERATOR, deputy];
+    Some(Entry::Command(Box::new(keys.sign_command(order.clone(), &signers))))
+}
+
 fn find_principal(registry: &Registry, name: &str) -> PrincipalId {
     *registry.principals.iter().find(|(_, principal)| principal.name == name).expect("genesis has the principal").0
 }
@@ -51,6 +67,7 @@ impl RandomRun {
     /// Also limits the approver of the scenario's commands, so narrowly that they just remain valid.
     pub(super) fn draw_principals(&mut self, random: &mut ChaCha8Rng) {
         self.options.add_fleet_change(|spec| {
+            spec.add_principal(DEPUTY_NAME.into(), vec![Role::Approver]);
             let id = spec.add_principal(LIMITED_OPERATOR_NAME.into(), vec![Role::Operator, Role::Approver]);
             let (satellites, class) = (Some([NodeId(1)].into()), Some(CommandClass::Routine));
             spec.principal_limits.insert(id, PrincipalLimits { satellites, class, expires_at: Some(EXPIRY) });
@@ -59,6 +76,12 @@ impl RandomRun {
         for excess in [Excess::Satellite, Excess::Class, Excess::Expiry] {
             let center = choose(random, &centers);
             self.add_disruption(random, Disruption::ExcessOrder(center, excess));
+        }
+        for (index, command) in self.scenario.commands.iter().enumerate() {
+            if command.kind != CommandKind::Routine && random.random() {
+                let time = command.submit_time.add_ms(random.random_range(1..8 * HOUR_MS));
+                self.disruptions.push((time, Disruption::Countersignature(index)));
+            }
         }
         if random.random() {
             let satellites = Some(self.scenario.commands.iter().map(|command| command.satellite).collect());

@@ -1,4 +1,4 @@
-//! Limits on principals.
+//! Limits on principals, and countersignatures.
 
 use super::*;
 use CommandStatus::{Executed, Refused};
@@ -31,4 +31,22 @@ fn pass_random_seeds_with_limited_principals() {
         assert_eq!(result.verdict, SeedVerdict::Passed, "seed {seed}");
         assert!(result.features.contains("drawn: ExcessOrder"));
     }
+}
+
+#[test]
+fn run_countersigned_burn_after_revocation_of_its_approver() {
+    let add_deputy = |spec: &mut FleetSpec| _ = spec.add_principal("deputy".into(), vec![Role::Approver]);
+    let configure_fleet = std::sync::Arc::new(add_deputy);
+    let options = SimulationOptions { configure_fleet, has_command_reviews: true, ..SimulationOptions::default() };
+    let mut simulation = start_with_accepted_burns(&options);
+    let keys = simulation.get_keys();
+    let (&deputy, _) = keys.genesis.registry.principals.iter().find(|(_, known)| known.name == "deputy").unwrap();
+    let order = simulation.get_operators().get_order(0).unwrap().clone();
+    let copy = keys.sign_command(order, &[FleetSpec::FIRST_OPERATOR, FleetSpec::SECOND_OPERATOR, deputy]);
+    simulation.submit_entry(CENTERS[1], Branch::First, Entry::Command(Box::new(copy))).unwrap();
+    simulation.run_to_hour(14.0);
+    simulation.restart_node(NodeId(1), orbital_simulator::DiskState::Intact);
+    let action = GovernanceAction::RevokePrincipal { id: FleetSpec::SECOND_OPERATOR };
+    simulation.submit_governance(CENTERS[0], vec![action]).unwrap();
+    assert_eq!(list_statuses(&simulation.finish_without_violation()), [Executed, Refused]);
 }

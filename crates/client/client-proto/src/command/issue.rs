@@ -81,6 +81,15 @@ impl Submitter {
         join(self.submit_entries(vec![Entry::Command(Box::new(command.clone()))]), copy_to_centers).await.0
     }
 
+    /// Adds this client's signature to the approved command `id`, so that it stays valid if one of its signers leaves. That holds
+    /// once [`CommandReport::signers`] has this client. Fails unless [`SignerContext::check_countersignature`] passes.
+    pub async fn countersign_command(&self, id: CommandId) -> Result<Acknowledgement, ClientError> {
+        let now = self.get_client().read_mission_time(self.get_center()).await?;
+        let report = self.get_client().get_command_report(self.get_center(), id).await?;
+        self.fetch_signer_context(now).await?.check_countersignature(&report)?;
+        self.submit_entries(vec![Entry::Command(Box::new(self.sign_approval(report.command)?))]).await
+    }
+
     /// Logs a cancellation of the command in `report` here and at the command's center, and returns its own identifier.
     ///
     /// Success does not mean that the command is cancelled: that holds only once the target has signed

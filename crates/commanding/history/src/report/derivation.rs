@@ -75,16 +75,17 @@ impl CommandReport {
         // A later hazard table does not recall a command that gateways could send on its receipt.
         let was_routine = release.class == CommandClass::Routine || keys.was_routine(order, copy.logged_at, end_time);
         let was_released = release.is_authorized && (was_routine || status == EntryStatus::RootFinal);
-        // Only an approval that is needed again, and that no uplink has used, returns a command to an earlier stage.
-        let needs_approval =
-            !is_authorized && (former_authorization.is_none() || (!has_uplink && keys.lacks_only_approver(&copies)));
+        // A voided command keeps its stage. An unsent request is open again, so that a second person can find and sign it.
+        let is_reopened = || order.action.is_control() && !has_uplink && keys.lacks_only_approver(&copies);
+        let needs_approval = !is_authorized && (former_authorization.is_none() || is_reopened());
+        let has_voided_release = !has_finality(release.class) && has_released_copy(keys, &copies, former_scope);
         let stage = match (last_kind, status) {
             (Some(kind), _) => CommandStage::Reported(kind),
             (None, EntryStatus::Orphaned) => CommandStage::Orphaned,
             (None, EntryStatus::Contested) => CommandStage::Contested,
             _ if needs_approval => CommandStage::AwaitingApproval,
-            _ if has_uplink && was_released => CommandStage::Uplinked,
-            _ if !has_finality(release.class) => CommandStage::AwaitingRoot,
+            _ if has_uplink && (was_released || has_voided_release) => CommandStage::Uplinked,
+            _ if !has_finality(release.class) && !has_voided_release => CommandStage::AwaitingRoot,
             _ => CommandStage::AwaitingUplink,
         };
         // A command on board outlives its entry, and the entry of its uplink can be late, or lost with the same center.
@@ -187,6 +188,17 @@ fn list_deliveries(entries: &[&LoggedEntry], order: &CommandOrder) -> Vec<Delive
 
 fn is_orphaned(copy: &LoggedCopy<'_>) -> bool {
     copy.entry.status == EntryStatus::Orphaned
+}
+
+/// Returns whether one of `copies` has had the signatures and the finality for an uplink, under an earlier registry.
+fn has_released_copy(keys: FleetKeys<'_>, copies: &[LoggedCopy<'_>], former_scope: RegistryScope) -> bool {
+    let was_released = |copy: &LoggedCopy<'_>| {
+        keys.select_copy(&[*copy], former_scope).is_some_and(|(_, former)| {
+            former.is_authorized
+                && (former.class == CommandClass::Routine || copy.entry.status == EntryStatus::RootFinal)
+        })
+    };
+    keys.registries.get_versions().len() > 1 && copies.iter().filter(|copy| !is_orphaned(copy)).any(was_released)
 }
 
 /// Puts the copies that have come furthest first, and those of the target last.

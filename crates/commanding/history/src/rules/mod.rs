@@ -2,6 +2,7 @@
 //!
 //! They keep honest operators from signing what should not run. The gate does not rely on them.
 
+mod countersignature;
 mod group;
 mod permission;
 mod refusal;

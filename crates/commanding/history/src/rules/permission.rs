@@ -23,6 +23,8 @@ pub enum SignatureEffect {
     SelectNone,
     RequestSelection,
     RequestSelectionOfNone,
+    /// The command stays valid if one of its earlier signers leaves.
+    Countersign,
 }
 
 impl SignatureEffect {
@@ -55,6 +57,9 @@ impl fmt::Display for Permission<'_> {
             }
             SignatureEffect::Release => ("releases", ""),
             SignatureEffect::RequestApproval => ("issues", ""),
+            SignatureEffect::Countersign => {
+                ("countersigns", " Once that is on board, it runs even if an earlier signer leaves.")
+            }
             SignatureEffect::Cancel => ("cancels", CANCELLATION_NOTE),
             SignatureEffect::Confirm => ("confirms held", CONFIRMATION_NOTE),
             SignatureEffect::RequestCancellation => ("requests the cancellation of", CANCELLATION_NOTE),

@@ -13,6 +13,8 @@ pub enum CommandRefusal {
     AlreadySigned(CommandId),
     #[error("command {command} needs no further signature: it is {stage}")]
     AlreadyApproved { command: CommandId, stage: CommandStage },
+    #[error("command {command} cannot be countersigned: {cause}")]
+    NotCountersignable { command: CommandId, cause: &'static str },
     #[error("command {0} belongs to a campaign, which is approved as a whole")]
     PartOfCampaign(CommandId),
     #[error("its campaign is approved only as a whole, and {0}")]
@@ -85,6 +87,7 @@ impl CommandRefusal {
             Self::OutsideLimits(_) => "outside-limits",
             Self::AlreadySigned(_) => "already-signed",
             Self::AlreadyApproved { .. } => "already-approved",
+            Self::NotCountersignable { .. } => "not-countersignable",
             Self::PartOfCampaign(_) => "part-of-campaign",
             Self::CampaignBlocked(cause) => cause.get_reason(),
             Self::AuthorRevoked(_) => "author-revoked",

@@ -198,7 +198,7 @@ impl CommandReport {
             }
             Some(Obstacle::Stalled(_)) => AwaitedEvent::Capacity,
             _ if is_blocked => AwaitedEvent::Outcome,
-            _ => match status.stage {
+            _ => match self.get_copy_stage() {
                 CommandStage::AwaitingRoot if evidence.lacks_quorum => AwaitedEvent::Quorum,
                 CommandStage::AwaitingRoot => AwaitedEvent::RootFinality,
                 CommandStage::AwaitingUplink => AwaitedEvent::Uplink,

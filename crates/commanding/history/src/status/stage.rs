@@ -21,6 +21,23 @@ impl CommandReport {
         }
     }
 
+    /// Returns how far the valid copy has come. It is behind `stage` while a voided command or its new approval waits.
+    pub fn get_copy_stage(&self) -> CommandStage {
+        match self.stage {
+            CommandStage::AwaitingRoot | CommandStage::AwaitingUplink if !self.is_authorized => {
+                CommandStage::AwaitingApproval
+            }
+            CommandStage::AwaitingUplink | CommandStage::Uplinked
+                if self.is_authorized
+                    && self.class == CommandClass::Hazardous
+                    && self.status == EntryStatus::GroundFinal =>
+            {
+                CommandStage::AwaitingRoot
+            }
+            stage => stage,
+        }
+    }
+
     /// Returns what `stage` and `is_terminal` are after [`Self::apply_time`].
     pub fn get_stage_at(&self, now: MissionTime) -> (CommandStage, bool) {
         self.get_stage_given(&self.unread_centers, now)

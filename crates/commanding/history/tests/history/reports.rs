@@ -47,7 +47,8 @@ fn judge_open_command_under_newest_registry_until_window_ends() {
     let late_burn = ledger.log_burn(HOME);
     for (burn, was_authorized) in [(early_burn, true), (late_burn, false)] {
         let mut report = ledger.create_report(&burn);
-        assert_eq!((report.stage, report.is_authorized), (AwaitingApproval, false));
+        let expected = if was_authorized { AwaitingRoot } else { AwaitingApproval };
+        assert_eq!((report.stage, report.is_authorized), (expected, false));
         report.apply_time(burn.not_after.add_ms(1));
         assert_eq!(report.is_authorized, was_authorized);
         assert_eq!(report.signers.last().unwrap().key_removed_at, was_authorized.then_some(revoked_at));

@@ -1,6 +1,8 @@
 //! The open commands that each kind of governance action voids.
 
 use crate::ledger::*;
+use orbital_fixtures::TestFleet;
+use orbital_history::CommandStage::{AwaitingApproval, AwaitingRoot, AwaitingUplink};
 use orbital_history::{Obstacle, StateChange, VoidingCause, VoidingCause::*};
 use orbital_protocol::*;
 
@@ -228,4 +230,56 @@ fn name_limit_that_voids_burn() {
     let cause = LimitError::Class { principal: APPROVER, class: CommandClass::Routine };
     let status = ledger.derive_status(&ledger.create_report(&burn), ledger.now);
     assert_eq!(status.obstacles, [Obstacle::Voided, Obstacle::OutsideLimits(cause)]);
+}
+
+fn add_deputy(ledger: &mut Ledger) -> PrincipalId {
+    let id = PrincipalId(50);
+    let key = ledger.fleet.create_signer(KeyOwner::Principal(id)).get_ed25519_key();
+    let principal = Principal { name: "deputy".into(), key, roles: vec![Role::Approver] };
+    ledger.apply_governance(GovernanceAction::SetPrincipal { id, principal });
+    id
+}
+
+#[test]
+fn list_countersigned_burn_until_its_copy_is_on_board() {
+    let mut ledger = Ledger::new();
+    let deputy = add_deputy(&mut ledger);
+    let burn = ledger.log_burn(HOME);
+    ledger.finalize_logs();
+    ledger.log_outcome(&burn, OutcomeKind::Accepted);
+    let location = ledger.log_order(HOME, &burn, &[OPERATOR, APPROVER, deputy]);
+    ledger.finalize_logs();
+    let pending_report = ledger.create_report(&burn);
+    let command = ledger.fleet.sign_command(burn.clone(), &[OPERATOR, APPROVER, deputy]);
+    let header = TestFleet::create_leaf(ledger.now, Entry::Closing).get_header();
+    let copy = CommandCopy { log: HOME, index: location.index, header, command, ground_proof: None };
+    let outcome = ledger.create_outcome(&burn, OutcomeKind::Accepted);
+    ledger.log_link(ChainEvent::Outcome { outcome, copy: Some(copy.into()) });
+    let final_report = ledger.create_report(&burn);
+
+    let before = ledger.head.state.clone();
+    ledger.apply_governance(GovernanceAction::RevokePrincipal { id: APPROVER });
+    let change = StateChange { context: &ledger.fleet.context, before: &before, after: &ledger.head.state };
+    assert_eq!(change.list_voided_commands([&pending_report], ledger.now)[0].1, CountersignaturePending);
+    assert_eq!(pending_report.list_pending_countersigners()[0].name, "deputy");
+    assert!(change.list_voided_commands([&final_report], ledger.now).is_empty());
+    assert!(final_report.list_pending_countersigners().is_empty());
+}
+
+#[test]
+fn keep_stage_of_voided_burn_and_of_its_new_approval() {
+    let mut ledger = Ledger::new();
+    let deputy = add_deputy(&mut ledger);
+    let burn = ledger.log_burn(HOME);
+    ledger.finalize_logs();
+    let get_stages = |ledger: &Ledger| {
+        let report = ledger.create_report(&burn);
+        (report.stage, report.get_copy_stage())
+    };
+    ledger.apply_governance(GovernanceAction::RevokePrincipal { id: APPROVER });
+    assert_eq!(get_stages(&ledger), (AwaitingUplink, AwaitingApproval));
+    ledger.log_order(HOME, &burn, &[OPERATOR, deputy]);
+    assert_eq!(get_stages(&ledger), (AwaitingUplink, AwaitingRoot));
+    ledger.finalize_logs();
+    assert_eq!(get_stages(&ledger), (AwaitingUplink, AwaitingUplink));
 }

@@ -171,8 +171,10 @@ export interface GroupOrder extends CommandRequest {
 }
 
 export interface Command extends CommandRequest {
-  actions: Record<"approve" | "cancel" | "confirm", Permission> & Partial<Record<"select" | "select_none", Permission>>;
+  actions: Record<"approve" | "cancel" | "confirm" | "countersign", Permission> &
+    Partial<Record<"select" | "select_none", Permission>>;
   group: { orders: GroupOrder[] } | null;
+  pending_countersigners: { name: string }[];
   explanation: {
     awaited: string | null;
     is_run_unknown: boolean;

@@ -110,6 +110,7 @@ pub(super) struct CommandActions {
     approve: ActionBody,
     cancel: ActionBody,
     confirm: ActionBody,
+    countersign: ActionBody,
     /// Lists omit them.
     #[serde(flatten)]
     group: Option<GroupActions>,
@@ -129,6 +130,7 @@ impl CommandActions {
             approve: ActionBody::from_check(signer.check_approval(report, target)),
             cancel: ActionBody::from_check(signer.check_cancellation(report)).with_format(signer, [report]),
             confirm: ActionBody::from_check(signer.check_confirmation(report)),
+            countersign: ActionBody::from_check(signer.check_countersignature(report)),
             group: None,
         }
     }

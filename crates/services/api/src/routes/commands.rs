@@ -37,6 +37,7 @@ pub(super) struct CommandBody {
     actions: CommandActions,
     explanation: Explanation,
     cancellation_request: Option<CommandRequest>,
+    pending_countersigners: Vec<orbital_history::CommandSigner>,
     /// Empty unless the command is under way, and its center's gateway answers.
     #[serde(flatten)]
     progress: CommandProgress,
@@ -107,6 +108,7 @@ pub(super) async fn describe_commands(
         decoded: dictionaries.decode_order(&registry, &report.command.order),
         actions: CommandActions::new(&signer, &report, targets.get(&report.id)),
         cancellation_request: report.find_open_cancellation().cloned(),
+        pending_countersigners: report.list_pending_countersigners().into_iter().cloned().collect(),
         explanation: state.client.explain_command(&report, get_progress(report.id), now),
         progress: get_progress(report.id),
         status: state.client.derive_status(&report, &get_progress(report.id), now),
@@ -253,6 +255,33 @@ pub(super) async fn approve_command(
         let result =
             if effect.needs_approver() { request.authorize_order(command) } else { request.authorize_command(command) };
         result.map_err(ApiError::from_forbidden)
+    };
+    request.relay_submission(check).await
+}
+
+pub(super) async fn countersign_command(
+    Path(IdParameter { id }): Path<IdParameter>,
+    request: SubmissionRequest,
+) -> SubmissionResponse {
+    let command = get_only_command(&request.signed)?;
+    if command.order.compute_id() != id {
+        return Err(ApiError::from_invalid_request(format!("the submission does not hold command {id}")));
+    }
+    let check = async {
+        let report = request.state.client.get_command_report(request.get_center(), id).await?;
+        let signer = request.create_signer_context();
+        signer.check_countersignature(&report)?;
+        let (context, registry) = (request.state.client.get_session().get_context(), &signer.state.registry);
+        let list_signers =
+            |copy: &SignedCommand| BTreeSet::from_iter(copy.list_valid_signers(context, registry).map(|(id, _)| id));
+        let mut expected_signers = list_signers(&report.command);
+        expected_signers.insert(signer.principal);
+        if !list_signers(command).is_superset(&expected_signers) {
+            return Err(ApiError::from_invalid_request(
+                "the command must have its present signatures and the caller's",
+            ));
+        }
+        request.authorize_command(command).map_err(ApiError::from_forbidden)
     };
     request.relay_submission(check).await
 }

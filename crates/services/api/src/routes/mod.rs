@@ -128,6 +128,7 @@ pub(crate) fn create_router(state: Arc<ServerState>) -> Router {
         .route("/v1/centers/{center}/commands", get(command_lists::list_center_commands).post(commands::issue_command))
         .route("/v1/centers/{center}/commands/{id}", get(commands::get_command))
         .route("/v1/centers/{center}/commands/{id}/approvals", post(commands::approve_command))
+        .route("/v1/centers/{center}/commands/{id}/countersignatures", post(commands::countersign_command))
         .route("/v1/centers/{center}/commands/{id}/cancellations", post(commands::cancel_command))
         .route("/v1/campaigns", get(campaigns::list_campaigns))
         .route("/v1/campaigns/{id}", get(campaigns::get_campaign))

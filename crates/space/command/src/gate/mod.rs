@@ -11,6 +11,7 @@
 mod admission;
 mod clock;
 mod control;
+mod countersignature;
 mod decision;
 mod disk;
 mod group;
@@ -307,7 +308,10 @@ impl Gate {
         inputs.verify_bundle(command, bundle)?;
         let known = self.state.records.get(&command);
         let known_authority = self.state.get_pending_bundle(&command).map(|known| self.check_authority(inputs, known));
-        if self.check_authority(inputs, bundle) <= known_authority.unwrap_or(Authority::Insufficient) {
+        let is_countersigned = self.is_countersigned(inputs, command, bundle);
+        if self.check_authority(inputs, bundle) <= known_authority.unwrap_or(Authority::Insufficient)
+            && !is_countersigned
+        {
             return Err(GateError::NoAuthority);
         }
         let runnable_from = compute_runnable_time(bundle, is_recovery);
@@ -330,6 +334,9 @@ impl Gate {
         }
         self.insert_record(command, record);
         self.join_group(command, order);
+        if is_countersigned {
+            self.report_countersignature(command);
+        }
         Ok(())
     }
 

@@ -90,6 +90,13 @@ function Refusals({ commands, actions }: Pick<OperationButtonsProps, "commands" 
     <>
       {commands.some((command) => !command.is_authorized) && renderRefusal("approve", actions.approve)}
       {openCommands.some((command) => command.held_boot !== null) && renderRefusal("confirm", actions.confirm)}
+      {openCommands
+        .flatMap((command) => command.pending_countersigners)
+        .map(({ name }, index) => (
+          <p key={index} class="hint">
+            {name} has countersigned, which is not reported as on board.
+          </p>
+        ))}
       {openCommands.length > 0 && renderRefusal("cancel", actions.cancel)}
     </>
   );

@@ -131,7 +131,7 @@ export function listCampaignOperations(
 }
 
 export function listOperations({ token, principal }: Session, command: CommandDetail, order: Order): Operation[] {
-  const { approve, cancel, confirm, select, select_none } = command.actions;
+  const { approve, cancel, confirm, countersign, select, select_none } = command.actions;
   const commands = [command];
   const offerSelection = (permission: Permission | undefined, label: string, choice: string | null): Operation[] =>
     permission && !command.is_terminal
@@ -153,6 +153,13 @@ export function listOperations({ token, principal }: Session, command: CommandDe
         const targets = await Promise.all(targetIds.map((id) => fetchJson<CommandDetail>(token, `commands/${id}`)));
         return { ...draftApproval({ command, order }), targets };
       },
+    }),
+    ...offerOperation(countersign, {
+      label: "Countersign",
+      noun: "approval",
+      commands,
+      createDraft: () =>
+        Promise.resolve({ ...copySignatures({ command, order }), path: `commands/${order.id}/countersignatures` }),
     }),
     ...offerSelection(select, "Select this command", order.id),
     ...offerSelection(select_none, "Run none of the group", null),
