@@ -15,8 +15,8 @@ use orbital_storage::marked_directory::initialize_directory;
 use orbital_storage::object_stores::open_object_store;
 use orbital_storage::{Directory, DirectoryLock, EntryLog, LogOptions, LogReader, LogRecord, StorageError};
 use orbital_validator::{
-    get_log_directory, has_write_ahead_log, open_revocation_store, write_matching_head, write_restored_operations,
-    write_stored_state, write_witnessed_anchor,
+    create_log_options, get_log_directory, has_write_ahead_log, open_revocation_store, write_matching_head,
+    write_restored_operations, write_stored_state, write_witnessed_anchor,
 };
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::{
@@ -365,12 +365,12 @@ impl RestoredLog {
     fn open_log(
         data_directory: &Path,
         source: &LogCopy,
+        options: LogOptions,
         own_archive: Option<&ArchiveConfig>,
         genesis: &Genesis,
     ) -> Result<Self, StorageError> {
         let log = source.get_log_id();
-        let writer =
-            EntryLog::open(&Directory::open(get_log_directory(data_directory, log))?, log, LogOptions::default())?;
+        let writer = EntryLog::open(&Directory::open(get_log_directory(data_directory, log))?, log, options)?;
         let (LogCopy::Archive { archive, .. }, Some(config)) = (source, own_archive) else {
             return Ok(Self { writer, archiver: None });
         };
@@ -438,7 +438,13 @@ fn restore_logs(
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
                 let source = &copy.logs[&log.epoch];
-                entry.insert(RestoredLog::open_log(&staging_directory, source, own_archive, &genesis)?)
+                entry.insert(RestoredLog::open_log(
+                    &staging_directory,
+                    source,
+                    create_log_options(config),
+                    own_archive,
+                    &genesis,
+                )?)
             }
         };
         restored.append_records(records)
@@ -457,7 +463,13 @@ fn restore_logs(
         if let Some(source @ LogCopy::Archive { archive, .. }) = copy.logs.get(&report.log.epoch) {
             let mut restored = match restored_logs.remove(&report.log) {
                 Some(restored) => restored,
-                None => RestoredLog::open_log(&staging_directory, source, own_archive, &genesis)?,
+                None => RestoredLog::open_log(
+                    &staging_directory,
+                    source,
+                    create_log_options(config),
+                    own_archive,
+                    &genesis,
+                )?,
             };
             receipts = visit_branches(source, verifier.get_context(), &head, &mut omissions, |branch| {
                 restored.writer.restore_branch(archive, branch)

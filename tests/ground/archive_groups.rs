@@ -24,10 +24,13 @@ impl ArchivedGroup {
         let locations =
             Vec::from_iter(NUMBERS.map(|number| create_named_location(&center, &format!("archive-{number}"))));
         for (number, location) in NUMBERS.zip(&locations) {
-            create_empty_log(&get_log_path(&center, number));
             let archive = ArchiveConfig { location: location.into(), retained_bytes: 0 };
             let config_path = center.cluster.get_config_path(get_process_id(number));
-            ValidatorConfig::update_file(&config_path, |config| config.archive = Some(archive)).unwrap();
+            let update_config = |config: &mut ValidatorConfig| {
+                config.archive = Some(archive);
+                config.segment_bytes = Some(1 << 20);
+            };
+            ValidatorConfig::update_file(&config_path, update_config).unwrap();
             center.start_process(number);
         }
         Self { gateway: TestGateway::start(&center), center, locations, size: 0 }

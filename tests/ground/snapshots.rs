@@ -2,7 +2,7 @@
 
 use super::archive_groups::{ArchivedGroup, create_empty_log};
 use super::archives::create_named_location;
-use super::{audit::*, center::*, load::*, maintenance::*, mirrors::*};
+use super::{audit::*, center::*, load::*, mirrors::*};
 use orbital_cluster::ProcessId;
 use orbital_config::{ArchiveConfig, ConfigFile, ValidatorConfig};
 use orbital_net::ledger::{Refusal, Request};
@@ -28,7 +28,6 @@ async fn replace_disk(group: &mut ArchivedGroup, number: u8, blocks_prefix: bool
     let id = get_process_id(number);
     center.kill_process(number);
     center.cluster.wipe_data(id).unwrap();
-    create_empty_log(&get_log_path(center, number));
     let location = if blocks_prefix { "absent" } else { &group.locations[usize::from(number) - 1] };
     set_archive(center, id, location);
     center.start_process(number);

@@ -197,6 +197,10 @@ class Machine:
         with self._lock:
             return [name for name in self._processes if name.startswith(prefixes or "")]
 
+    def get_process_ids(self) -> dict[str, int]:
+        with self._lock:
+            return {name: process.pid for name, process in self._processes.items()}
+
     def send_signal(self, names: Iterable[str], signal_number: int) -> None:
         with self._lock:
             for name in self._processes.keys() & set(names):

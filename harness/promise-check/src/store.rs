@@ -4,8 +4,7 @@ use crate::record::LOAD_SATELLITE;
 use crate::tree::{Tree, hash_content, hash_entry};
 use anyhow::{Context, ensure};
 use orbital_protocol::{Entry, Hash, LogId, MissionTime, NodeId, PrincipalId, ValidatorId};
-use orbital_storage::archive::LogArchive;
-use orbital_storage::object_stores::{RetryPolicy, open_with_retry_policy};
+use orbital_storage::object_stores::{RetryPolicy, open_log_archive, open_with_retry_policy};
 use orbital_storage::{Directory, LogReader};
 use orbital_validator::{
     get_log_directory, get_mirror_directory, list_mirrored_centers, read_matching_head, read_stored_head,
@@ -117,7 +116,7 @@ impl StoredLog {
                     && reader.get_released_offset() > 0
                 {
                     let objects = open_with_retry_policy(&location.to_string_lossy(), RetryPolicy::Extended)?;
-                    reader.attach_archive(LogArchive::new(objects, epoch));
+                    reader.attach_archive(open_log_archive(objects, epoch));
                 }
                 let log = Self::read_log(&reader, data_directory);
                 logs.push(log.with_context(|| format!("cannot read {}", path.display()))?);

@@ -104,6 +104,9 @@ pub struct ValidatorConfig {
     /// See `journal/receipt-path.md`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub target_latency_ms: Option<u64>,
+    /// Replaces the 256 MiB in which a new log's records are stored and leave the disk. An existing log keeps its value.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub segment_bytes: Option<u64>,
     /// The center's epochs whose validators will never connect. The status does not wait for their entries.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub destroyed_epochs: Vec<u32>,
@@ -216,6 +219,9 @@ impl ConfigFile for ValidatorConfig {
     fn validate_fields(&self) -> Result<(), String> {
         if let Some(latency_ms @ (..10 | 101..)) = self.target_latency_ms {
             return Err(format!("target_latency_ms is {latency_ms}; expected 10 to 100"));
+        }
+        if let Some(segment_bytes) = self.segment_bytes.filter(|bytes| !(1 << 20..=1 << 30).contains(bytes)) {
+            return Err(format!("segment_bytes is {segment_bytes}; expected 1048576 to 1073741824"));
         }
         self.validate_archive_group()?;
         match self.validators.iter().find(|peer| peer.center != self.center) {

@@ -36,9 +36,9 @@ mod node;
 mod transfer;
 
 pub use epoch::{
-    get_log_directory, has_write_ahead_log, list_stored_epochs, read_matching_head, read_stored_head,
-    read_stored_state, read_witnessed_anchor, write_matching_head, write_stored_head, write_stored_state,
-    write_witnessed_anchor,
+    create_log_options, get_log_directory, has_write_ahead_log, list_stored_epochs, read_matching_head,
+    read_stored_head, read_stored_state, read_witnessed_anchor, write_matching_head, write_stored_head,
+    write_stored_state, write_witnessed_anchor,
 };
 pub use mirror::{ControlItem, get_mirror_directory};
 pub use mirror::{get_control_directory, list_mirrored_centers, read_mirrored_operations};

@@ -62,6 +62,7 @@ impl ProcessWriter<'_> {
                     number,
                     listen,
                     scrub_bytes_per_s,
+                    segment_bytes: None,
                     target_latency_ms: None,
                     destroyed_epochs: Vec::new(),
                     archive_group: self.cluster.list_archive_group(id),

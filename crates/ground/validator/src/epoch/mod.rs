@@ -103,7 +103,7 @@ impl Epoch {
         };
         let directory = parent_directory.open_subdirectory(&get_epoch_directory_name(log))?;
         // The write-ahead log and the transfer bound the unwritten bytes, so the appender never has to write.
-        let mut options = LogOptions { max_unwritten_bytes: u64::MAX, ..LogOptions::default() };
+        let mut options = LogOptions { max_unwritten_bytes: u64::MAX, ..create_log_options(&node.config) };
         if is_mirror {
             options.recent_leaf_count /= MIRROR_CACHE_DIVISOR;
             options.recent_record_bytes /= MIRROR_CACHE_DIVISOR as u64;
@@ -174,6 +174,11 @@ impl Epoch {
         self.log_sync.request_stop();
         std::mem::take(&mut *self.threads.lock()).into_iter().for_each(join_thread);
     }
+}
+
+pub fn create_log_options(config: &orbital_config::ValidatorConfig) -> LogOptions {
+    let defaults = LogOptions::default();
+    LogOptions { segment_bytes: config.segment_bytes.unwrap_or(defaults.segment_bytes), ..defaults }
 }
 
 /// Keeps the files of a log whose manifest is beyond repair under another name, and starts empty, as on a new disk.
