@@ -8,6 +8,7 @@ use orbital_protocol::{
 };
 use parking_lot::Mutex;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 pub(super) struct Tree {
     pub certified: CertifiedTree,
@@ -92,7 +93,12 @@ fn prove_extension(
     })
 }
 
+/// Clients repeat each refused read, so an archive's outage would otherwise fill the disk with warnings.
 pub(crate) fn describe_storage_failure(error: impl std::fmt::Display) -> Refusal {
-    tracing::warn!(%error, "cannot read the log for a client");
+    static FAILURE_COUNT: AtomicU64 = AtomicU64::new(0);
+    let failure_count = FAILURE_COUNT.fetch_add(1, Ordering::Relaxed) + 1;
+    if failure_count <= 16 || failure_count.is_multiple_of(1024) {
+        tracing::warn!(%error, failure_count, "cannot read the log for a client");
+    }
     Refusal::StorageFailure(error.to_string())
 }
