@@ -39,7 +39,7 @@ pub use item_file::ItemFile;
 pub use lock::DirectoryLock;
 pub use log::{AppendedBatch, DurablePosition, EntryLog, LogOptions, LogReader, LogRecord, LogSyncer, PreparedBatch};
 pub use revocation_store::RevocationStore;
-pub use state_store::{StateCopies, StateStore, StoredState};
+pub use state_store::{StateCopies, StateStore, StateWriter, StoredState};
 pub use wal::{Wal, WalOptions, WalRecord, WalRecovery};
 
 /// Version of every disk format of this crate.

@@ -44,6 +44,12 @@ impl StateCopies {
         if self.copies.iter().all(Vec::is_empty) {
             return StoredState::Empty;
         }
+        if self.copies.iter().all(|copy| *copy == self.copies[0])
+            && let Some((generation, payload)) = decode_copy(&self.copies[0])
+        {
+            self.generation = generation;
+            return StoredState::Intact { payload: payload.to_vec(), repaired_copy_count: 0 };
+        }
         let majority = self.correct_outvoted_bit(self.compute_bitwise_majority());
         let candidates = self.copies.iter().chain([&majority]);
         let newest = candidates.filter_map(|copy| Some((decode_copy(copy)?, copy))).max_by_key(|(value, _)| value.0);
@@ -93,8 +99,8 @@ impl StateCopies {
     }
 
     fn find_unsupported_version(&self) -> Option<u8> {
-        let mut versions = self.copies.iter().filter_map(|copy| strip_checksum(copy, 0)?.first().copied());
-        versions.find(|version| *version != FORMAT_VERSION)
+        let other_copies = self.copies.iter().filter(|copy| copy.first() != Some(&FORMAT_VERSION));
+        other_copies.filter_map(|copy| strip_checksum(copy, 0)?.first().copied()).next()
     }
 }
 
@@ -110,6 +116,18 @@ pub struct StateStore {
     name: String,
     current: StateCopies,
     poison: PoisonFlag,
+}
+
+/// A [`StateStore`] that keeps no value in memory.
+pub struct StateWriter(StateStore);
+
+impl StateWriter {
+    /// See [`StateStore::write_state`].
+    pub fn write_state(&mut self, payload: &[u8]) -> Result<(), StorageError> {
+        let result = self.0.write_state(payload);
+        self.0.current.copies = Default::default();
+        result
+    }
 }
 
 impl StateStore {
@@ -150,6 +168,12 @@ impl StateStore {
             self.poison.record_result(self.write_copies())?;
         }
         Ok(damaged_count)
+    }
+
+    /// Frees the value, which only a scrub needs.
+    pub fn into_writer(mut self) -> StateWriter {
+        self.current.copies = Default::default();
+        StateWriter(self)
     }
 
     fn load_copies(directory: &Directory, name: &str) -> Result<Self, StorageError> {

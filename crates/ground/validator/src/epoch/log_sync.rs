@@ -4,7 +4,7 @@ use super::{Epoch, MATCHING_HEAD_FORMAT_VERSION};
 use crate::node::Node;
 use crossbeam_channel::{Receiver, Sender};
 use orbital_protocol::{Hash, LogId, codec};
-use orbital_storage::{EntryLog, LogSyncer, StateStore, StorageError};
+use orbital_storage::{EntryLog, LogSyncer, StateStore, StateWriter, StorageError};
 use orbital_validator_proto::EpochState;
 use parking_lot::Mutex;
 use std::{
@@ -35,11 +35,11 @@ pub(crate) struct LogSync {
 
 /// Each store is followed by what this process last wrote to it.
 struct HeadStores {
-    state_store: StateStore,
+    state_store: StateWriter,
     written_state: Option<EpochState>,
     /// See [`EpochState::compute_log_hash`]. It also covers a state that an earlier process has written.
     stored_log_hash: Option<Hash>,
-    head_store: StateStore,
+    head_store: StateWriter,
     written_matching_size: u64,
 }
 
@@ -57,10 +57,10 @@ impl LogSync {
             log,
             syncer: writer.get_syncer(),
             stores: Mutex::new(HeadStores {
-                state_store,
+                state_store: state_store.into_writer(),
                 written_state: None,
                 stored_log_hash,
-                head_store,
+                head_store: head_store.into_writer(),
                 written_matching_size: 0,
             }),
             requests,
