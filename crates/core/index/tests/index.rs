@@ -3,6 +3,7 @@
 use orbital_index::Index;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::{collections::BTreeMap, fs, io, path::Path, path::PathBuf};
 
 const VERSION: u32 = 1;
@@ -119,4 +120,50 @@ fn keep_the_tables_in_memory_if_the_directory_cannot_be_created() {
     persist_checkpoint(&index, 1);
     assert_eq!(read_all_values(&index).unwrap(), [5]);
     assert!(list_files(directory.path()).is_empty());
+}
+
+/// A limit on the size of files stands for a full disk. It applies to a whole process, so a child runs the test.
+#[test]
+fn answer_from_memory_while_the_disk_is_full_and_store_everything_afterwards() {
+    const CHILD_VARIABLE: &str = "ORBITAL_TEST_LIMITS_FILES";
+    if std::env::var_os(CHILD_VARIABLE).is_none() {
+        let mut child = std::process::Command::new("sh");
+        child.args(["-c", r#"trap "" XFSZ; exec "$0" answer_from_memory_while_the_disk_is_full"#]);
+        let output = child.arg(std::env::current_exe().unwrap()).env(CHILD_VARIABLE, "1").output().unwrap();
+        assert!(String::from_utf8_lossy(&output.stdout).contains("1 passed"), "{output:?}");
+        return;
+    }
+    let initial_limit = getrlimit(Resource::Fsize);
+    for (max_bytes, is_restarted) in
+        [0, 20, 200, 2_000, 20_000].into_iter().flat_map(|bytes| [(bytes, false), (bytes, true)])
+    {
+        let directory = tempfile::tempdir().unwrap();
+        let open_index = || Index::open(directory.path().join("index"));
+        let add_batch = |index: &Index, number: u64| {
+            let values = number * 1_000..(number + 1) * 1_000;
+            values.clone().for_each(|value| index.get_table(TAG).insert_value(&value.to_be_bytes(), &value));
+            persist_checkpoint(index, values.end);
+            assert!(read_all_values(index).unwrap().into_iter().eq(0..values.end), "max_bytes {max_bytes}");
+        };
+        add_batch(&open_index(), 0);
+        let mut index = open_index();
+        setrlimit(Resource::Fsize, Rlimit { current: Some(max_bytes), ..initial_limit }).unwrap();
+        (1..6).for_each(|number| add_batch(&index, number));
+        let mut next_number = 6;
+        if is_restarted {
+            drop(index);
+            index = open_index();
+            let size: u64 = index.read_checkpoint(VERSION).expect("a failed write keeps the last checkpoint");
+            assert!(read_all_values(&index).unwrap().into_iter().eq(0..size) && (size < 6_000 || max_bytes > 2_000));
+            next_number = size / 1_000;
+        }
+        setrlimit(Resource::Fsize, initial_limit).unwrap();
+        (next_number..8).for_each(|number| add_batch(&index, number));
+        drop(index);
+        let index = open_index();
+        assert_eq!(index.read_checkpoint(VERSION), Some(8_000_u64), "max_bytes {max_bytes}");
+        assert!(read_all_values(&index).unwrap().into_iter().eq(0..8_000));
+        let table_count = fs::read_dir(directory.path().join("index/tables")).unwrap().count();
+        assert!(table_count <= 8, "table_count {table_count} with max_bytes {max_bytes}");
+    }
 }
