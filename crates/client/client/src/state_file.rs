@@ -17,7 +17,7 @@ const UNPROTECTED_VERSION: u8 = 1;
 
 const OPERATIONS_FILE_NAME: &str = "client-operations";
 /// Raise it with each change to the encoding of [`SavedOperations`], or to the result of a replay.
-const OPERATIONS_FORMAT_VERSION: u8 = 1;
+const OPERATIONS_FORMAT_VERSION: u8 = 2;
 
 enum FileContent {
     Absent,

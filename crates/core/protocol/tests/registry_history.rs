@@ -111,3 +111,33 @@ fn restore_every_version_from_a_summary_and_replay_only_for_an_old_one() {
     let incomplete = reconstruct_history(&fleet, &operations, &operations[1..]);
     assert!(incomplete.create_summary(fleet.context.genesis_hash).is_none());
 }
+
+#[test]
+fn extend_a_history_without_its_earlier_operations_and_keep_their_records_once() {
+    let fleet = create_fleet();
+    let mut state = fleet.genesis.create_snapshot().state;
+    let mut history = reconstruct_history(&fleet, &[], &[]);
+    let mut operations = Vec::new();
+    for sequence in 0..50 {
+        let principal = Principal {
+            name: "rekeyed".into(),
+            key: create_key(&fleet, 100 + sequence as u32),
+            roles: vec![Role::Operator],
+        };
+        let log = state.registry.get_current_log(TestFleet::LOG.center).unwrap();
+        let validators = ValidatorSet::clone(state.registry.get_validators(log).unwrap());
+        let action = match sequence % 10 {
+            3 => GovernanceAction::ReplaceValidators { center: log.center, validators },
+            6 => GovernanceAction::CloseEpoch { log: LogId { epoch: log.epoch - 1, ..log } },
+            _ => GovernanceAction::SetPrincipal { id: OPERATOR, principal },
+        };
+        let governance = fleet.sign_queued_governance(sequence, sequence, vec![action]);
+        state.apply_governance(&fleet.context, &governance).unwrap();
+        assert_eq!(history.extend_history(&fleet.context, &state.registry, []), None);
+        operations.push(LoggedOperation { logged_at: MissionTime(sequence), governance });
+        history = history.extend_history(&fleet.context, &state.registry, operations.last().cloned()).unwrap();
+    }
+    assert_eq!(history, RegistryHistory::reconstruct(&fleet.context, &fleet.genesis, &state.registry, operations));
+    let count_records = |index: usize| history.get_versions()[index].registry.extensions.governance.operations.len();
+    assert_eq!([count_records(49), count_records(50)], [0, 50]);
+}

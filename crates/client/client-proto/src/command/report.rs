@@ -91,34 +91,44 @@ impl Client {
         let mut known = trust.registry_history.lock();
         let head_registry = trust.get_head().state.registry.clone();
         if !known.is_complete() || *known.get_head_registry() != head_registry {
-            let operations =
-                known.get_versions().iter().filter_map(|version| version.operation.clone()).chain(operations);
-            *known =
-                Arc::new(RegistryHistory::reconstruct(trust.get_context(), &trust.genesis, &head_registry, operations));
+            let operations = Vec::from_iter(operations);
+            let extended = known.extend_history(trust.get_context(), &head_registry, operations.iter().cloned());
+            *known = Arc::new(extended.unwrap_or_else(|| {
+                let known_operations = known.get_versions().iter().filter_map(|version| version.operation.clone());
+                let operations = known_operations.chain(operations);
+                RegistryHistory::reconstruct(trust.get_context(), &trust.genesis, &head_registry, operations)
+            }));
         }
         known.clone()
     }
 
     pub(crate) async fn fetch_registry_history(&self, centers: &[NodeId]) -> Arc<RegistryHistory> {
-        let known = self.update_registry_history(std::iter::empty());
-        if known.is_complete() {
+        let known = self.get_trust().registry_history.lock().clone();
+        if known.is_complete() && *known.get_head_registry() == self.get_session().get_head().state.registry {
             return known;
         }
-        let entries = self.find_governance_entries(centers).await;
+        let entries = self.find_governance_entries(centers, Some(&*known).filter(|known| known.is_complete())).await;
         self.update_registry_history(entries.iter().filter_map(|entry| LoggedOperation::from_leaf(&entry.leaf)))
     }
 
-    /// Reads governance entries of `centers` until they lead to the head's registry, or there are no more. A log that
-    /// does not answer is skipped, since the replay shows whether an operation is missing.
-    pub(super) async fn find_governance_entries(&self, centers: &[NodeId]) -> Vec<LoggedEntry> {
+    /// Reads governance entries of `centers` until they lead from `base` or genesis to the head's registry, or there are no
+    /// more. A log that does not answer is skipped, since the replay shows whether an operation is missing.
+    pub(super) async fn find_governance_entries(
+        &self,
+        centers: &[NodeId],
+        base: Option<&RegistryHistory>,
+    ) -> Vec<LoggedEntry> {
         let trust = self.get_trust();
         let head = self.get_session().get_head();
         let mut logs: Vec<_> =
             head.state.chain.logs.keys().copied().filter(|log| centers.contains(&log.center)).collect();
         let is_complete = |entries: &[LoggedEntry]| {
             let operations = entries.iter().filter_map(|entry| LoggedOperation::from_leaf(&entry.leaf));
-            RegistryHistory::reconstruct(trust.get_context(), &trust.genesis, &head.state.registry, operations)
-                .is_complete()
+            let (context, registry) = (trust.get_context(), &head.state.registry);
+            match base {
+                Some(base) => base.extend_history(context, registry, operations).is_some(),
+                None => RegistryHistory::reconstruct(context, &trust.genesis, registry, operations).is_complete(),
+            }
         };
         let mut entries = Vec::new();
         let mut skip_count = 0;

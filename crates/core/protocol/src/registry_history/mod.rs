@@ -14,6 +14,8 @@ use std::sync::Arc;
 
 /// How many competing replays are followed at once. A larger value is tried only if the smaller one discarded some.
 const SEARCH_WIDTHS: [usize; 3] = [4, 64, 1024];
+/// With more records of operations, only the newest version keeps them.
+const MAX_COPIED_RECORD_COUNT: usize = 32;
 
 /// A governance entry of any log. It need not be valid, and need not have taken effect.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -46,6 +48,8 @@ pub struct RegistryHistory {
     versions: Vec<RegistryVersion>,
     is_complete: bool,
     key_history: Arc<PrincipalKeyHistory>,
+    /// If the history is complete, the logs as its operations alone leave them.
+    replayed_chain: ChainState,
 }
 
 impl RegistryHistory {
@@ -56,13 +60,48 @@ impl RegistryHistory {
         head_registry: &Hashed<Registry>,
         operations: impl IntoIterator<Item = LoggedOperation>,
     ) -> Self {
+        let start = ReplayStep::new(genesis.create_snapshot().state, MissionTime::ZERO);
+        let mut history = Self::replay_from(context, start, head_registry, operations);
+        history.add_keys(0);
+        history
+    }
+
+    /// Does what [`Self::reconstruct`] does, and replays only the operations after the head of this history. Returns `None`
+    /// unless both this history and the result are complete.
+    pub fn extend_history(
+        &self,
+        context: &CryptoContext,
+        head_registry: &Hashed<Registry>,
+        operations: impl IntoIterator<Item = LoggedOperation>,
+    ) -> Option<Self> {
+        let (last, earlier_versions) = self.versions.split_last().filter(|_| self.is_complete)?;
+        let state = RootState { registry: (*last.registry).clone(), chain: self.replayed_chain.clone() };
+        let mut history =
+            Self::replay_from(context, ReplayStep::new(state, last.earliest_time), head_registry, operations);
+        if !history.is_complete {
+            return None;
+        }
+        history.versions[0].operation.clone_from(&last.operation);
+        history.versions.splice(..0, earlier_versions.iter().cloned());
+        history.key_history = self.key_history.clone();
+        history.add_keys(self.versions.len());
+        Some(history)
+    }
+
+    /// The result begins with `start`, and has no key history.
+    fn replay_from(
+        context: &CryptoContext,
+        start: ReplayStep,
+        head_registry: &Hashed<Registry>,
+        operations: impl IntoIterator<Item = LoggedOperation>,
+    ) -> Self {
         let mut operations: Vec<_> = operations.into_iter().collect();
         operations.sort_by_cached_key(|operation| (operation.logged_at, codec::encode(&operation.governance)));
         let ids = operations.iter().map(|logged| logged.governance.operation.compute_id()).collect();
         let mut replay =
             Replay { context, head_registry, operations: &operations, ids, steps: Vec::new(), has_discarded: false };
         for width in SEARCH_WIDTHS {
-            replay.replay_operations(genesis, head_registry.governance_sequence, width);
+            replay.replay_operations(start.clone(), width);
             let is_head = |step: &ReplayStep| step.state.registry.is_equal_except_admissions(head_registry);
             if let Some(head_index) = replay.steps.iter().position(is_head) {
                 replay.steps[head_index].state.registry = head_registry.clone();
@@ -75,12 +114,13 @@ impl RegistryHistory {
         let mut versions: Vec<_> = replay.steps.iter().map(|step| replay.create_version(step)).collect();
         let earliest_time = versions.iter().map(|version| version.earliest_time).max().unwrap_or_default();
         versions.push(RegistryVersion { registry: head_registry.clone().into(), earliest_time, operation: None });
-        Self::from_versions(versions, false)
+        Self { versions, is_complete: false, key_history: Arc::default(), replayed_chain: start.state.chain }
     }
 
-    fn from_versions(versions: Vec<RegistryVersion>, is_complete: bool) -> Self {
-        let mut key_history = PrincipalKeyHistory::default();
-        for RegistryVersion { registry, operation, .. } in &versions {
+    /// Adds the versions from `start_index` on to the key history.
+    fn add_keys(&mut self, start_index: usize) {
+        let key_history = Arc::make_mut(&mut self.key_history);
+        for RegistryVersion { registry, operation, .. } in &self.versions[start_index..] {
             // A registry without records does not show that one operation has revoked a principal and registered it again.
             if let Some(LoggedOperation { governance: SignedGovernance { operation, .. }, .. }) = operation
                 && !operation.is_queued()
@@ -89,7 +129,6 @@ impl RegistryHistory {
             }
             key_history.add_registry(registry);
         }
-        Self { versions, is_complete, key_history: Arc::new(key_history) }
     }
 
     /// Returns the replaced keys that count on cancellations.
@@ -176,6 +215,7 @@ struct Replay<'a> {
     has_discarded: bool,
 }
 
+#[derive(Clone)]
 struct ReplayStep {
     state: RootState,
     earliest_time: MissionTime,
@@ -187,19 +227,26 @@ struct ReplayStep {
     has_missing_operation: bool,
 }
 
-impl Replay<'_> {
-    fn replay_operations(&mut self, genesis: &Genesis, end_sequence: u64, width: usize) {
-        self.has_discarded = false;
-        self.steps = vec![ReplayStep {
-            state: genesis.create_snapshot().state,
-            earliest_time: MissionTime::ZERO,
+impl ReplayStep {
+    fn new(state: RootState, earliest_time: MissionTime) -> Self {
+        Self {
+            state,
+            earliest_time,
             operation_index: None,
             parent_indexes: Vec::new(),
             reorder_count: 0,
             has_missing_operation: false,
-        }];
+        }
+    }
+}
+
+impl Replay<'_> {
+    fn replay_operations(&mut self, start: ReplayStep, width: usize) {
+        let sequences = start.state.registry.governance_sequence..self.head_registry.governance_sequence;
+        self.has_discarded = false;
+        self.steps = vec![start];
         let mut parent_indexes = 0..1;
-        for _ in genesis.registry.governance_sequence..end_sequence {
+        for _ in sequences {
             let mut children: Vec<_> = parent_indexes.clone().flat_map(|index| self.list_children(index)).collect();
             children.sort_by_key(|child| (child.has_missing_operation, child.reorder_count));
             let mut indexes_by_hash = HashMap::<Hash, usize>::new();
@@ -219,12 +266,14 @@ impl Replay<'_> {
         }
     }
 
-    /// Keeps the memory of a long history linear. Its old records lack their heights, so no hash is lost by this.
+    /// Keeps the memory of a long history linear. The registry then has another hash, which nothing compares.
     fn discard_records(&mut self, step_index: usize) {
-        if !self.head_registry.extensions.governance.fingerprints.is_empty() {
-            let mut registry = (*self.steps[step_index].state.registry).clone();
-            registry.extensions.governance = GovernanceHistory::default();
-            self.steps[step_index].state.registry = Hashed::new(registry);
+        let state = &mut self.steps[step_index].state;
+        if state.registry.extensions.governance.operations.len() > MAX_COPIED_RECORD_COUNT {
+            let mut registry = (*state.registry).clone();
+            registry.extensions.governance.operations = Vec::new();
+            registry.extensions.governance.fingerprints = Vec::new();
+            state.registry = Hashed::new(registry);
         }
     }
 
@@ -277,7 +326,9 @@ impl Replay<'_> {
             pending_indexes.extend(&self.steps[index].parent_indexes);
         }
         versions.reverse();
-        RegistryHistory::from_versions(versions, !self.steps[head_index].has_missing_operation)
+        let ReplayStep { state, has_missing_operation, .. } = &self.steps[head_index];
+        let replayed_chain = state.chain.clone();
+        RegistryHistory { versions, is_complete: !has_missing_operation, key_history: Arc::default(), replayed_chain }
     }
 
     fn create_version(&self, step: &ReplayStep) -> RegistryVersion {

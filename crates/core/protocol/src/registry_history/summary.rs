@@ -64,6 +64,7 @@ pub struct RegistrySummary {
     steps: Vec<(MissionTime, SignedGovernance, Hash)>,
     newest_registries: Vec<Hashed<Registry>>,
     key_history: Arc<PrincipalKeyHistory>,
+    replayed_chain: ChainState,
 }
 
 impl RegistryHistory {
@@ -87,12 +88,13 @@ impl RegistryHistory {
                 .map(|version| (*version.registry).clone())
                 .collect(),
             key_history: self.key_history.clone(),
+            replayed_chain: self.replayed_chain.clone(),
         })
     }
 
     /// Returns `None` if `summary` is of another genesis.
     pub fn from_summary(context: &CryptoContext, genesis: &Genesis, summary: RegistrySummary) -> Option<Self> {
-        let RegistrySummary { genesis_hash, steps, newest_registries, key_history } = summary;
+        let RegistrySummary { genesis_hash, steps, newest_registries, key_history, replayed_chain } = summary;
         let head_registry = newest_registries.last().filter(|_| genesis_hash == context.genesis_hash)?.clone();
         let first_stored_index = (steps.len() + 1).checked_sub(newest_registries.len())?;
         let steps = Vec::from_iter(
@@ -116,6 +118,6 @@ impl RegistryHistory {
                 operation: Some(operation),
             });
         }
-        Some(Self { versions, is_complete: true, key_history })
+        Some(Self { versions, is_complete: true, key_history, replayed_chain })
     }
 }
