@@ -38,6 +38,17 @@ fn measure_directory_bytes(path: &Path) -> u64 {
     children.flatten().map(|child| measure_directory_bytes(&child.path())).sum()
 }
 
+impl Server {
+    /// A server that has run for a while has stored its checkpoint and built its search index.
+    fn wait_until_idle(&self) {
+        wait_until("the server is idle", || {
+            let start_ms = read_cpu_ms(&self.get_process_path(), 14);
+            std::thread::sleep(Duration::from_secs(5));
+            read_cpu_ms(&self.get_process_path(), 14) - start_ms < 250.0
+        });
+    }
+}
+
 impl TestCluster {
     fn find_process(&self, name: &str) -> PathBuf {
         let has_name = |process: &PathBuf| {
@@ -69,10 +80,14 @@ impl TestCluster {
         self.measure_client("command history --from -1h");
         self.measure_client("campaign list");
         self.measure_client("governance draft change.json revoke-principal 2");
-        Server::start_server(self).wait_until_read();
+        let server = Server::start_server(self);
+        server.wait_until_read();
+        server.wait_until_idle();
+        drop(server);
         let server = Server::start_server(self);
         server.wait_until_read();
         println!("  serve, restart until a whole list: {}", describe_process(&server.get_process_path()));
+        server.wait_until_idle();
         let start_ms = read_cpu_ms(&server.get_process_path(), 14);
         for _ in 0..50 {
             assert!(!list_ids(&server.fetch_json("/v1/commands?limit=25")["items"]).is_empty());

@@ -4,7 +4,7 @@ mod benchmark;
 mod server;
 
 use super::{ALL_NODES, TestCluster, create_command, get_stdout};
-use orbital_client::{Client, OrderOptions};
+use orbital_client::{Client, OpenCommandFollower, OrderOptions};
 use orbital_config::{ClientProfile, ConfigFile, read_secret_keys};
 use orbital_protocol::*;
 use serde_json::Value;
@@ -108,6 +108,24 @@ impl TestCluster {
         })
     }
 
+    /// Logs invalid changes, of which every second one has expired.
+    fn log_plan_changes(&self, change_count: u64) {
+        let create_change = |sequence| {
+            let expires_at = if sequence % 2 == 0 { MissionTime::MAX } else { MissionTime(1) };
+            let change = PlanChange {
+                planner: PrincipalId(99),
+                base_plan: Hash::default(),
+                sequence,
+                expires_at,
+                difference: Vec::new(),
+            };
+            Entry::PlanChange(Box::new(SignedPlanChange { change, signature: Ed25519Signature([0; 64]) }))
+        };
+        self.run_operator(async |client| {
+            client.open_submitter(CENTER).submit_entries((0..change_count).map(create_change).collect()).await.unwrap();
+        });
+    }
+
     /// Waits until every present entry is root-final, and older than `age_ms`. The satellites must be running.
     fn wait_until_old(&self, age_ms: u64) {
         let end_time = self.get_time().add_ms(age_ms);
@@ -173,12 +191,41 @@ fn list_ids(items: &Value) -> Vec<String> {
     items.as_array().unwrap().iter().map(|item| item["id"].as_str().unwrap().to_owned()).collect()
 }
 
+/// The cluster has one open command, 1,050 plan changes that never expire, and as many that have. A gateway can log the
+/// outcomes of two more commands again after its start.
+fn check_renewal_of_open_commands(cluster: &TestCluster) {
+    cluster.restart_processes("validator");
+    cluster.run_operator(async |client| {
+        client.refresh_head(CENTER).await.unwrap();
+        let mut follower = OpenCommandFollower::new(client, cluster.get_time(), usize::MAX, 0);
+        let start_time = cluster.get_time();
+        let mut count_items = async |now| {
+            let (unread_logs, logged) = follower.read_logs(now, Duration::MAX).await;
+            assert_eq!(unread_logs, []);
+            (follower.get_follower().lock_catalog().await.list_reports().count(), logged.changes.len())
+        };
+        let (report_count, change_count) = count_items(start_time).await;
+        assert!(matches!(report_count, 1..=3) && change_count == 1_050, "{report_count}, {change_count}");
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                cluster.log_executed_campaigns(1);
+                cluster.restart_processes(ALL_NODES);
+                cluster.wait_until_old(0);
+            });
+        });
+        client.refresh_head(CENTER).await.unwrap();
+        assert!(matches!(count_items(start_time).await, (51..=53, 0)));
+        assert!(matches!(count_items(start_time.add_ms(24 * HOUR_MS)).await, (1..=3, 0)));
+    });
+}
+
 #[test]
 fn find_old_open_commands_and_their_cancellations_without_reading_the_ended_ones() {
     let cluster = TestCluster::create_long_lived();
     get_stdout(cluster.run_orbital("cluster up --only validator"));
     let burn_options = "--satellite 3 --apid 0x100 --data 01 --not-before +400h";
     let [open_burn, cancelled_burn] = [(); 2].map(|()| cluster.approve_new_command(burn_options));
+    cluster.log_plan_changes(2_100);
     let postdated_id = cluster.log_campaigns_with_clock_error(1, 10_000 * HOUR_MS)[0].to_string();
     let campaign_ids = cluster.log_executed_campaigns(5);
     // Each validator writes a checkpoint before, during or after this, and all must give the same answers.
@@ -213,6 +260,7 @@ fn find_old_open_commands_and_their_cancellations_without_reading_the_ended_ones
         follower.lock_catalog().await.list_reports().count()
     });
     assert_eq!(read_count, 1);
+    check_renewal_of_open_commands(&cluster);
 }
 
 #[test]

@@ -21,6 +21,15 @@ impl Server {
         Self { process, address: banner.rsplit('/').next().unwrap().into(), token }
     }
 
+    /// Returns once the server has read the log and stored a checkpoint. The manifest's number is 0 until then.
+    fn start_with_checkpoint(cluster: &TestCluster) -> Self {
+        let server = Self::start_server(cluster);
+        server.wait_until_read();
+        let manifest_path = cluster.get_path("clients/relay/data/commands/current");
+        wait_until("a checkpoint is durable", || fs::read(&manifest_path).is_ok_and(|bytes| bytes[0] > 0));
+        server
+    }
+
     pub fn fetch_json(&self, path: &str) -> Value {
         let mut stream = TcpStream::connect(&self.address).unwrap();
         // The response to HTTP/1.0 has no chunked encoding.
@@ -85,14 +94,7 @@ fn list_archived_commands_through_a_late_entry_a_restart_and_damage() {
     let table_directory = cluster.get_path("clients/relay/data/commands/tables");
     let list_tables =
         || Vec::from_iter(fs::read_dir(&table_directory).into_iter().flatten().map(|file| file.unwrap().path()));
-    // The manifest's number is 0 until the oldest 500 commands are archived.
-    let start_server = || {
-        let server = Server::start_server(&cluster);
-        server.wait_until_read();
-        let manifest_path = table_directory.with_file_name("current");
-        wait_until("a checkpoint is durable", || fs::read(&manifest_path).is_ok_and(|bytes| bytes[0] > 0));
-        server
-    };
+    let start_server = || Server::start_with_checkpoint(&cluster);
 
     let server = start_server();
     let campaigns = server.fetch_page("/v1/campaigns");
@@ -127,4 +129,16 @@ fn list_archived_commands_through_a_late_entry_a_restart_and_damage() {
         fs::write(path, bytes).unwrap();
     }
     assert_eq!(Server::start_server(&cluster).list_all_ids("order=ascending&limit=1000"), all_ids);
+}
+
+#[test]
+fn store_a_checkpoint_although_no_command_has_ended() {
+    let cluster = TestCluster::create_long_lived();
+    get_stdout(cluster.run_orbital(&format!("cluster up --only {ALL_NODES}")));
+    let open_burn = cluster.approve_new_command("--satellite 3 --apid 0x100 --data 01 --not-before +4000h");
+    cluster.log_plan_changes(300);
+    cluster.wait_until_old(0);
+    cluster.restart_processes("validator");
+    drop(Server::start_with_checkpoint(&cluster));
+    assert_eq!(Server::start_server(&cluster).list_all_ids("is_terminal=false"), [open_burn]);
 }

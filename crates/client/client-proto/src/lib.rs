@@ -51,7 +51,7 @@ pub use channel::Connection;
 pub use client::Client;
 pub use command::{
     CommandFollower, CommandReport, CommandScope, CommandStage, Explanation, FollowerCheckpoint, ForecastState,
-    ObstacleText, OrderOptions, UnreadLog,
+    ObstacleText, OpenCommandFollower, OrderOptions, UnreadLog,
 };
 pub use error::ClientError;
 pub use forecast::CommandProgress;

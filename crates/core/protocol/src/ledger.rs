@@ -177,6 +177,8 @@ pub enum OrderSelection {
     CampaignEnds { max_count: u32 },
     /// The oldest entries with an outcome whose time is at least `min_time`, and over [`CLOCK_MARGIN_MS`] after that of the entry.
     PostdatedOutcomes { min_time: MissionTime },
+    /// The oldest plan changes from `start_index` on that expire at `min_expiry` or later.
+    PlanChanges { min_expiry: MissionTime, start_index: u64 },
 }
 
 /// A reader of a period starts this long before it, since the clocks of two nodes differ.

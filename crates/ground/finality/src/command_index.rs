@@ -114,6 +114,7 @@ impl CommandIndex {
         match &leaf.entry {
             Entry::Command(command) => self.add_command(context, registry, index, author, command),
             Entry::Governance(governance) => self.add_governance(context, registry, index, author, governance),
+            Entry::PlanChange(signed) => self.orders.add_plan_change(index, &signed.change),
             Entry::Delivery(delivery) => {
                 let (kind, variant) = match delivery.event {
                     DeliveryEvent::Uplinked { satellite } => (SlotKind::Uplink, satellite.0.into()),

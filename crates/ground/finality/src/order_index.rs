@@ -1,4 +1,4 @@
-//! Finds the orders of one log that can still matter, and its campaigns, so that a reader can skip the other old entries.
+//! Finds the orders of one log that can still matter, its campaigns and its plan changes, so that a reader can skip the other old entries.
 
 use crate::tables;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -6,7 +6,7 @@ use itertools::Itertools;
 use orbital_index::{Index, IndexTable};
 use orbital_protocol::ledger::{CLOCK_MARGIN_MS, IndexedOrders, MAX_LOCATION_COUNT, OrderSelection};
 use orbital_protocol::*;
-use std::io;
+use std::{io, ops::Range};
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct OpenOrder {
@@ -19,7 +19,7 @@ struct OpenOrder {
 
 impl OpenOrder {
     fn create_time_key(&self) -> Vec<u8> {
-        [self.window_end.0, self.index].map(u64::to_be_bytes).concat()
+        create_time_key(self.window_end, self.index)
     }
 
     fn create_id_key(&self, id: CommandId) -> Vec<u8> {
@@ -36,6 +36,8 @@ pub(crate) struct OrderIndex {
     campaign_ends: IndexTable<u64>,
     /// The index of each entry with a postdated outcome, by the latest time of its outcomes.
     postdated_indexes: IndexTable<u64>,
+    /// By expiry.
+    plan_change_indexes: IndexTable<u64>,
 }
 
 impl OrderIndex {
@@ -45,6 +47,7 @@ impl OrderIndex {
             open_orders: index.get_table(tables::OPEN_ORDER_KEYS),
             campaign_ends: index.get_table(tables::CAMPAIGN_ENDS),
             postdated_indexes: index.get_table(tables::POSTDATED_OUTCOMES),
+            plan_change_indexes: index.get_table(tables::PLAN_CHANGES),
         }
     }
 
@@ -59,10 +62,14 @@ impl OrderIndex {
         self.campaign_ends.insert_value(&index.to_be_bytes(), &index);
     }
 
+    pub fn add_plan_change(&self, index: u64, change: &PlanChange) {
+        self.plan_change_indexes.insert_value(&create_time_key(change.expires_at, index), &index);
+    }
+
     pub fn add_outcome_times(&self, index: u64, leaf: &Leaf) {
         let last_time = leaf.entry.list_outcomes().iter().map(|outcome| outcome.time).max();
         if let Some(time) = last_time.filter(|time| time.get_ms_since(leaf.time) > CLOCK_MARGIN_MS) {
-            self.postdated_indexes.insert_value([time.0, index].map(u64::to_be_bytes).as_flattened(), &index);
+            self.postdated_indexes.insert_value(&create_time_key(time, index), &index);
         }
     }
 
@@ -83,9 +90,12 @@ impl OrderIndex {
     /// Selects among the first `size` entries.
     pub fn list_orders(&self, selection: OrderSelection, size: u64) -> io::Result<IndexedOrders> {
         match selection {
-            OrderSelection::Open { min_window_end } => list_oldest_indexes(&self.open_indexes, min_window_end, size),
+            OrderSelection::Open { min_window_end } => list_oldest_indexes(&self.open_indexes, min_window_end, 0..size),
             OrderSelection::PostdatedOutcomes { min_time } => {
-                list_oldest_indexes(&self.postdated_indexes, min_time, size)
+                list_oldest_indexes(&self.postdated_indexes, min_time, 0..size)
+            }
+            OrderSelection::PlanChanges { min_expiry, start_index } => {
+                list_oldest_indexes(&self.plan_change_indexes, min_expiry, start_index.min(size)..size)
             }
             OrderSelection::CampaignEnds { max_count } => {
                 let max_count = max_count.min(MAX_LOCATION_COUNT) as usize;
@@ -99,13 +109,17 @@ impl OrderIndex {
     }
 }
 
-/// Selects among the indexes below `size` whose keys in `table` begin with `min_time` or a later time.
-fn list_oldest_indexes(table: &IndexTable<u64>, min_time: MissionTime, size: u64) -> io::Result<IndexedOrders> {
+fn create_time_key(time: MissionTime, index: u64) -> Vec<u8> {
+    [time.0, index].map(u64::to_be_bytes).concat()
+}
+
+/// Selects among the indexes in `range` whose keys in `table` begin with `min_time` or a later time.
+fn list_oldest_indexes(table: &IndexTable<u64>, min_time: MissionTime, range: Range<u64>) -> io::Result<IndexedOrders> {
     let max_count = MAX_LOCATION_COUNT as usize;
-    let mut indexes = table
-        .read_range(&min_time.0.to_be_bytes(), None)
-        .process_results(|indexes| Vec::from_iter(indexes.filter(|index| *index < size).k_smallest(max_count + 1)))?;
-    let end_index = indexes.get(max_count).copied().unwrap_or(size);
+    let mut indexes = table.read_range(&min_time.0.to_be_bytes(), None).process_results(|indexes| {
+        Vec::from_iter(indexes.filter(|index| range.contains(index)).k_smallest(max_count + 1))
+    })?;
+    let end_index = indexes.get(max_count).copied().unwrap_or(range.end);
     indexes.truncate(max_count);
-    Ok(IndexedOrders { start_index: 0, end_index, indexes })
+    Ok(IndexedOrders { start_index: range.start, end_index, indexes })
 }

@@ -2,7 +2,7 @@
 
 use futures::StreamExt;
 use orbital_client::{
-    Client, CommandFollower, CommandReport, CommandStage, EntryLocation, LinkReports, LoggedPlanChanges,
+    Client, CommandReport, CommandStage, EntryLocation, LinkReports, LoggedPlanChanges, OpenCommandFollower,
 };
 use orbital_planner::{OpenCommand, count_phases};
 use orbital_protocol::{CommandClass, GroupRole, LogId, MissionTime, NodeId, VoteProgress};
@@ -21,7 +21,7 @@ const MAX_SHARE_BYTES: usize = 64 << 20;
 
 pub(crate) struct CommandWatcher {
     client: Client,
-    follower: CommandFollower,
+    follower: OpenCommandFollower,
     /// The votes of the last cycle, which stand in while a gateway does not answer.
     last_votes: BTreeMap<(LogId, u64), VoteProgress>,
     /// The same for an entry that is not logged yet.
@@ -29,9 +29,10 @@ pub(crate) struct CommandWatcher {
 }
 
 impl CommandWatcher {
-    pub fn new(client: Client) -> Self {
+    /// It finds the plan changes that have expired up to `plan_lookback_ms` before `now`.
+    pub fn new(client: Client, now: MissionTime, plan_lookback_ms: u64) -> Self {
         Self {
-            follower: client.follow_commands_with_limit(MAX_SHARE_BYTES).keep_plan_changes(),
+            follower: OpenCommandFollower::new(&client, now, MAX_SHARE_BYTES, plan_lookback_ms),
             client,
             last_votes: BTreeMap::new(),
             next_progress: VoteProgress::default(),
@@ -39,15 +40,16 @@ impl CommandWatcher {
     }
 
     /// Returns the plan changes that were read since the last call.
-    pub async fn read_logs(&self) -> LoggedPlanChanges {
-        for unread in self.follower.read_logs(READ_TIMEOUT).await {
+    pub async fn read_logs(&mut self, now: MissionTime) -> LoggedPlanChanges {
+        let (unread_logs, changes) = self.follower.read_logs(now, READ_TIMEOUT).await;
+        for unread in unread_logs {
             tracing::debug!(log = %unread.log, reason = unread.reason, "commands of this log may be missing");
         }
-        self.follower.take_plan_changes().await
+        changes
     }
 
     pub async fn list_open_commands(&mut self, now: MissionTime, reports: &LinkReports) -> Vec<OpenCommand> {
-        let catalog = self.follower.lock_catalog().await;
+        let catalog = self.follower.get_follower().lock_catalog().await;
         let mut commands = Vec::from_iter(catalog.list_reports().filter_map(|report| find_open_order(report, now)));
         drop(catalog);
         commands.sort_by_key(|(location, command)| (command.deadline, *location));

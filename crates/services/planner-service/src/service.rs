@@ -78,7 +78,7 @@ pub async fn run_service(config: &PlannerConfig, profile: &ClientProfile) -> any
         search_margin_ms: 0,
         files: InputFiles::new(config.clone(), utc, options.horizon_ms),
         stations: Stations::new(config.endpoints.clone(), utc)?,
-        commands: CommandWatcher::new(client),
+        commands: CommandWatcher::new(client, ledger.clock.get_time(), UrgentBookings::compute_lookback_ms(&options)),
         unlisted_changes: UnlistedChanges::default(),
         urgent_bookings: UrgentBookings::default(),
         offer_task: None,
@@ -141,7 +141,7 @@ impl Service {
 
     async fn update_plan(&mut self) -> anyhow::Result<()> {
         // A standby reads the commands too, so that it has them when it takes over.
-        let logged = self.commands.read_logs().await;
+        let logged = self.commands.read_logs(self.ledger.clock.get_time()).await;
         self.add_logged_changes(logged);
         let plan = self.ledger.read_plan().await?;
         self.record_progress(Duration::ZERO);

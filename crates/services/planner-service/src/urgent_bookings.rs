@@ -14,6 +14,11 @@ pub(crate) struct UrgentBookings {
 }
 
 impl UrgentBookings {
+    /// Returns how long after its expiry a notice can still count. It expires soon after its issue, up to a horizon before its passes.
+    pub fn compute_lookback_ms(options: &orbital_planner::PlannerOptions) -> u64 {
+        options.horizon_ms + RETENTION_MS
+    }
+
     /// Takes the notices that were valid when they were logged, unless their key is revoked. A new key or base plan voids a
     /// notice, but its passes have used the allowance.
     pub fn add_logged_changes(&mut self, context: &CryptoContext, now: MissionTime, logged: &LoggedPlanChanges) {

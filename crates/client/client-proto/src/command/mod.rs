@@ -13,6 +13,6 @@ mod time_search;
 mod watermark;
 
 pub use explanation::{Explanation, ForecastState, ObstacleText};
-pub use follower::{CommandFollower, CommandScope, FollowerCheckpoint, UnreadLog};
+pub use follower::{CommandFollower, CommandScope, FollowerCheckpoint, OpenCommandFollower, UnreadLog};
 pub use issue::OrderOptions;
 pub use orbital_history::{CommandReport, CommandStage};

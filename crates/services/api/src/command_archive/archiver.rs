@@ -15,6 +15,8 @@ const MAX_COMMAND_SHARE_BYTES: usize = 256 << 20;
 const RETAINED_COUNT: usize = 1_000;
 /// Each batch ends with a checkpoint of the commands in memory, so a smaller one is not written.
 const MIN_BATCH_COUNT: usize = 250;
+/// Without a batch, a checkpoint follows this many root-final entries, or a quarter of the commands in memory if that is more.
+const MIN_CHECKPOINT_ENTRY_COUNT: usize = 256;
 const MIN_INTERVAL: Duration = Duration::from_secs(1);
 /// A round that finds no batch, as among many open commands, is followed by this many times its duration.
 const IDLE_FACTOR: u32 = 20;
@@ -40,6 +42,7 @@ pub(crate) async fn open_follower(client: &Client, data_directory: &Path) -> (Co
 pub(crate) async fn archive_ended_commands(state: Arc<ServerState>) {
     let mut is_checkpoint_durable = true;
     let mut delay = MIN_INTERVAL;
+    let mut stored_entry_count = 0;
     loop {
         tokio::time::sleep(delay).await;
         let archive = &state.archived_commands;
@@ -50,10 +53,16 @@ pub(crate) async fn archive_ended_commands(state: Arc<ServerState>) {
         let mut catalog = state.commands.lock_catalog().await;
         let start = std::time::Instant::now();
         let task_state = state.clone();
+        let entry_count = state.commands.count_final_entries();
+        let is_due = entry_count.abs_diff(stored_entry_count)
+            >= MIN_CHECKPOINT_ENTRY_COUNT.max(catalog.list_reports().count() / 4);
         let write_batch = move || {
-            task_state.commands.with_keys(&mut catalog, |catalog, keys| write_batch(&task_state, catalog, keys))
+            task_state.commands.with_keys(&mut catalog, |catalog, keys| write_batch(&task_state, catalog, keys, is_due))
         };
         let has_batch = run_blocking(write_batch).await;
+        if has_batch {
+            stored_entry_count = entry_count;
+        }
         if has_batch || !is_checkpoint_durable {
             is_checkpoint_durable = archive.index.persist_checkpoint();
         }
@@ -62,9 +71,9 @@ pub(crate) async fn archive_ended_commands(state: Arc<ServerState>) {
     }
 }
 
-/// Returns whether enough commands had ended.
-fn write_batch(state: &ServerState, catalog: &mut CommandCatalog, keys: FleetKeys<'_>) -> bool {
-    if catalog.list_reports().count() < RETAINED_COUNT + MIN_BATCH_COUNT {
+/// Returns whether it has created a checkpoint: because that `is_due`, or enough commands had ended.
+fn write_batch(state: &ServerState, catalog: &mut CommandCatalog, keys: FleetKeys<'_>, is_due: bool) -> bool {
+    if !is_due && catalog.list_reports().count() < RETAINED_COUNT + MIN_BATCH_COUNT {
         return false;
     }
     catalog.update_reports(keys);
@@ -79,7 +88,7 @@ fn write_batch(state: &ServerState, catalog: &mut CommandCatalog, keys: FleetKey
     };
     let mut ids = catalog.select_ended_commands(keys, RETAINED_COUNT, has_ended);
     let archive = &state.archived_commands;
-    if ids.len() < MIN_BATCH_COUNT || archive.index.is_damaged() {
+    if (!is_due && ids.len() < MIN_BATCH_COUNT) || archive.index.is_damaged() {
         return false;
     }
     for campaign in catalog.list_campaigns(&head.state, &[], now).iter().filter(|campaign| ids.contains(&campaign.id)) {

@@ -32,6 +32,11 @@ impl CommandFollower {
         }
     }
 
+    /// Returns how many root-final entries this process has read, which a checkpoint would spare the next one.
+    pub fn count_final_entries(&self) -> usize {
+        self.logs.lock().values().map(|progress| progress.final_entry_count).sum()
+    }
+
     /// Returns false if `checkpoint` is of another fleet. Call it before the first read.
     pub async fn restore_checkpoint(&self, checkpoint: FollowerCheckpoint) -> bool {
         if checkpoint.genesis_hash != self.client.get_session().get_context().genesis_hash {

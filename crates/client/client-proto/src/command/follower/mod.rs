@@ -1,10 +1,12 @@
 //! Reads the commands of all centers, and afterwards only what has changed.
 
 mod checkpoint;
+mod open_commands;
 mod scope;
 mod skipped_entries;
 
 pub use checkpoint::FollowerCheckpoint;
+pub use open_commands::OpenCommandFollower;
 pub use scope::CommandScope;
 
 use crate::{Client, ClientError, CommandReport, Job, LoggedPlanChanges};
@@ -47,6 +49,8 @@ pub struct CommandFollower {
     skipped: Arc<Mutex<SkippedEntries>>,
     /// The plan changes that were read and not taken yet, if the caller has asked for them.
     plan_changes: Option<Arc<Mutex<Vec<LoggedPlanChange>>>>,
+    /// The follower may skip the plan changes that expire before this time.
+    min_plan_expiry: MissionTime,
 }
 
 /// The time of the entry, and its change.
@@ -65,6 +69,8 @@ struct LogProgress {
     next_index: u64,
     /// Those below this index were root-final when they were read.
     final_index: u64,
+    /// How many entries this process has read below `final_index`.
+    final_entry_count: usize,
     /// The hash of the entry before `final_index`, if that was read.
     last_final_hash: Option<Hash>,
     /// Whether those two are from a checkpoint that has not been compared with the log.
@@ -91,11 +97,6 @@ impl Client {
         CommandFollower { scope, ..CommandFollower::new(self, CommandCatalog::default()) }
     }
 
-    /// Like [`Self::follow_commands`], for a long-running process: see [`CommandCatalog::with_share_limit`].
-    pub fn follow_commands_with_limit(&self, max_share_bytes: usize) -> CommandFollower {
-        CommandFollower::new(self, CommandCatalog::with_share_limit(max_share_bytes))
-    }
-
     /// Returns a report for every command that `center` has logged, oldest first, and the logs of any center that
     /// could not be read, whose entries are missing from the result.
     pub async fn list_command_reports(&self, center: NodeId) -> Result<(Vec<CommandReport>, Vec<LogId>), ClientError> {
@@ -118,6 +119,7 @@ impl CommandFollower {
             scope: CommandScope::All,
             skipped: Arc::default(),
             plan_changes: None,
+            min_plan_expiry: MissionTime::ZERO,
         }
     }
 
@@ -308,12 +310,11 @@ impl CommandFollower {
             for (location, proven) in page {
                 if proven.entry.status == EntryStatus::RootFinal && progress.final_index == progress.next_index {
                     progress.final_index = location.index + 1;
+                    progress.final_entry_count += 1;
                     progress.last_final_hash = Some(orbital_merkle::hash_leaf(&proven.proof.leaf_bytes));
                 }
                 progress.next_index = location.index + 1;
-                if let (Some(changes), Entry::PlanChange(signed)) = (&self.plan_changes, &proven.entry.leaf.entry) {
-                    changes.lock().push((proven.entry.leaf.time, Arc::new(SignedPlanChange::clone(signed))));
-                }
+                self.record_plan_change(&proven.entry.leaf);
                 self.record_commands(&proven.entry.leaf.entry);
                 catalog.add_entry(proven.entry.into());
             }
@@ -321,6 +322,12 @@ impl CommandFollower {
         }
         self.read_start_time(log).await;
         self.read_branch_orders(log).await
+    }
+
+    fn record_plan_change(&self, leaf: &Leaf) {
+        if let (Some(changes), Entry::PlanChange(signed)) = (&self.plan_changes, &leaf.entry) {
+            changes.lock().push((leaf.time, Arc::new(SignedPlanChange::clone(signed))));
+        }
     }
 
     /// The first entry of a log need not be a control entry.

@@ -26,7 +26,7 @@ pub enum CommandScope {
 pub(super) struct SkippedPrefix {
     pub end_index: u64,
     pub last_time: MissionTime,
-    /// The governance entries among them, and the orders or outcomes that the scope may select.
+    /// The governance entries among them, and the orders, outcomes and plan changes that the follower may need.
     pub entries: Vec<LoggedEntry>,
     /// Whether the ends of older campaigns precede those in `entries`.
     pub has_older_campaigns: bool,
@@ -85,7 +85,11 @@ impl CommandFollower {
                 return Ok(None);
             }
             end_index = end_index.min(orders.end_index);
-            indexes.extend(orders.indexes.into_iter().filter(|index| *index < end_index));
+            indexes = orders.indexes;
+            if self.plan_changes.is_some() {
+                end_index = self.add_plan_change_indexes(log, end_index, &mut indexes).await?;
+            }
+            indexes.retain(|index| *index < end_index);
         }
         let Some((last_index, last_time)) = client.find_last_older_entry(log, end_index, end_time).await? else {
             return Ok(None);
@@ -98,5 +102,25 @@ impl CommandFollower {
         )?;
         entries.extend(operations.into_iter().filter(|entry| entry.location.index <= last_index));
         Ok(Some(SkippedPrefix { end_index: last_index + 1, last_time, entries, has_older_campaigns }))
+    }
+
+    /// Adds the indexes of the needed plan changes below `end_index`. Returns the index up to which that has succeeded.
+    async fn add_plan_change_indexes(
+        &self,
+        log: LogId,
+        end_index: u64,
+        indexes: &mut Vec<u64>,
+    ) -> Result<u64, ClientError> {
+        let mut start_index = 0;
+        while start_index < end_index {
+            let selection = OrderSelection::PlanChanges { min_expiry: self.min_plan_expiry, start_index };
+            let page = self.client.fetch_indexed_orders(log, selection).await?;
+            if page.start_index > start_index || page.end_index <= start_index {
+                break;
+            }
+            indexes.extend(page.indexes.into_iter().filter(|index| *index >= start_index));
+            start_index = page.end_index;
+        }
+        Ok(start_index.min(end_index))
     }
 }

@@ -84,6 +84,7 @@ impl CommandFollower {
             if matches!(self.scope, CommandScope::NewestCampaigns(_)) && entry.leaf.entry.get_order().is_some() {
                 self.skipped.lock().campaign_ends.push(entry);
             } else {
+                self.record_plan_change(&entry.leaf);
                 self.record_commands(&entry.leaf.entry);
                 catalog.add_entry(entry);
             }
