@@ -1,18 +1,29 @@
-//! Decides which satellites are *carriers*, and so get other satellites' votes, commands and outcomes in a ground pass.
+//! Decides which satellites get other satellites' votes, commands and outcomes in a ground pass.
 //!
-//! A satellite without crosslinks can pass data only to another gateway, which a working WAN reaches sooner. The decision saves
-//! bytes and affects no safety: the root and the courier also give other satellites what is overdue.
+//! Votes and outcomes are bound for the ground, where a working WAN spreads them sooner than a satellite could. Only commands gain
+//! from a crosslink after an uplink. The decision saves bytes and affects no safety: the root and the courier also give other
+//! satellites what is overdue.
 
 use orbital_contact_plan::{Contact, ContactPlan};
 use orbital_protocol::{MissionTime, NodeId};
 use orbital_root::Replica;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 const HOUR_MS: u64 = 3_600_000;
 /// A crosslink counts if it starts within this time: two of the longest usual gaps between ground passes.
 const WINDOW_MS: u64 = 12 * HOUR_MS;
 const WINDOW_REFRESH_MS: u64 = HOUR_MS;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Carriage {
+    /// The satellite gets only its own data.
+    Direct,
+    /// It has a crosslink, and also gets the plan's changes and the commands that the plan routes through it.
+    Routed,
+    /// It gets everything.
+    Flooded,
+}
 
 #[derive(Default)]
 pub(crate) struct CarrierSelector {
@@ -22,26 +33,26 @@ pub(crate) struct CarrierSelector {
 struct PlanWindow {
     start: MissionTime,
     plan: Arc<ContactPlan>,
-    /// The satellites that have ground passes, all of them two-way, and transmit on no crosslink.
-    ground_only_satellites: BTreeSet<NodeId>,
+    /// Of the satellites that have ground passes.
+    carriages: BTreeMap<NodeId, Carriage>,
 }
 
 impl CarrierSelector {
-    /// On a gateway: returns whether `satellite` is a carrier.
-    pub fn is_carrier(
+    /// On a gateway: returns what `satellite` gets.
+    pub fn select_carriage(
         &mut self,
         now: MissionTime,
         satellite: NodeId,
         replica: &Replica,
         plan: &Arc<ContactPlan>,
-    ) -> bool {
+    ) -> Carriage {
         if is_fleet_flooded(replica) || replica.is_wan_partitioned(now) {
-            return true;
+            return Carriage::Flooded;
         }
         self.window
             .take_if(|window| !Arc::ptr_eq(&window.plan, plan) || now.0.abs_diff(window.start.0) > WINDOW_REFRESH_MS);
         let window = self.window.get_or_insert_with(|| PlanWindow::new(now, plan.clone()));
-        !window.ground_only_satellites.contains(&satellite)
+        window.carriages.get(&satellite).copied().unwrap_or(Carriage::Flooded)
     }
 }
 
@@ -56,18 +67,21 @@ impl PlanWindow {
             let mut reverse = contacts_by_pair.get(&(contact.receiver, contact.sender)).into_iter().flatten();
             reverse.any(|other| other.start < contact.end && contact.start < other.end)
         };
-        let (mut satellites, mut carriers) = (BTreeSet::new(), BTreeSet::new());
-        for (&(sender, receiver), contacts) in &contacts_by_pair {
-            let is_direct = sender.is_center() != receiver.is_center() && contacts.iter().all(is_two_way);
-            let satellite = if sender.is_satellite() { sender } else { receiver };
-            if is_direct { &mut satellites } else { &mut carriers }.insert(satellite);
+        let is_crosslink = |(sender, receiver): &(NodeId, NodeId)| sender.is_satellite() && receiver.is_satellite();
+        let mut carriages = BTreeMap::new();
+        for (&(sender, receiver), contacts) in contacts_by_pair.iter().filter(|(pair, _)| !is_crosslink(pair)) {
+            let carriage = if contacts.iter().all(is_two_way) { Carriage::Direct } else { Carriage::Flooded };
+            let known = carriages.entry(if sender.is_satellite() { sender } else { receiver }).or_insert(carriage);
+            *known = carriage.max(*known);
         }
-        let ground_only_satellites = &satellites - &carriers;
-        Self { start, plan, ground_only_satellites }
+        for (sender, _) in contacts_by_pair.keys().filter(|pair| is_crosslink(pair)) {
+            carriages.entry(*sender).and_modify(|known| *known = Carriage::Routed.max(*known));
+        }
+        Self { start, plan, carriages }
     }
 }
 
-/// Returns whether every satellite is a carrier, whatever the plan says. A small fleet thereby bridges a WAN partition before
+/// Returns whether every pass floods, whatever the plan says. A small fleet thereby bridges a WAN partition before
 /// any gateway has detected it.
 pub(crate) fn is_fleet_flooded(replica: &Replica) -> bool {
     !replica.is_fleet_large() || !replica.get_final_state().registry.parameters.has_wan

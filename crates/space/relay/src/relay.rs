@@ -1,6 +1,6 @@
 //! The composition of radio, root replica and courier.
 
-use crate::carriage::{CarrierSelector, is_fleet_flooded};
+use crate::carriage::{Carriage, CarrierSelector, is_fleet_flooded};
 use crate::pruned_anchors::PrunedAnchors;
 use crate::traffic::Traffic;
 use crate::{
@@ -491,17 +491,19 @@ impl Relay {
         }
     }
 
-    /// Tells each layer whether the session with `peer` is a ground pass of a satellite that is no carrier.
+    /// Tells each layer whose data the pass with `peer` carries.
     fn update_carriage(&mut self, now: MissionTime, peer: NodeId) {
         let Protocols { replica, courier, plans, carriers, .. } = &mut self.protocols;
-        if self.setup.node.is_center() && peer.is_satellite() {
-            let is_direct = !carriers.is_carrier(now, peer, replica, plans.get_current_plan());
-            replica.set_pass_direct(peer, is_direct);
-            courier.set_pass_direct(peer, is_direct);
-            plans.set_pass_direct(peer, is_direct);
-        } else if self.setup.node.is_satellite() && peer.is_center() {
+        if self.setup.node.is_satellite() {
             courier.set_pass_direct(peer, !is_fleet_flooded(replica));
-            plans.set_pass_direct(peer, !is_fleet_flooded(replica));
+            plans.set_pass_direct(peer, peer.is_center() && !is_fleet_flooded(replica));
+        } else if peer.is_satellite() {
+            let carriage = carriers.select_carriage(now, peer, replica, plans.get_current_plan());
+            replica.set_pass_direct(peer, carriage != Carriage::Flooded);
+            replica.set_peer_crosslinked(peer, carriage == Carriage::Routed);
+            courier.set_pass_direct(peer, carriage != Carriage::Flooded);
+            courier.set_peer_crosslinked(peer, carriage == Carriage::Routed);
+            plans.set_pass_direct(peer, carriage == Carriage::Direct);
         }
     }
 
@@ -553,7 +555,9 @@ impl Protocols {
         traffic.renew_budget_if_due(now);
         let satellite_count = self.satellite_count;
         // The plan has no one-way pass of this satellite, so it is dead, or gets the blocks when it can return its votes.
-        let is_silent = self.courier.is_pass_one_way(peer) && self.replica.is_pass_direct(peer);
+        let is_silent = self.courier.is_pass_one_way(peer)
+            && self.replica.is_pass_direct(peer)
+            && !self.replica.is_peer_crosslinked(peer);
         let budget = if is_silent { BudgetState::AtPassLimit } else { traffic.get_budget_state(satellite_count) };
         let has_root_traffic = !is_silent || self.courier.needs_head(peer, self.registry_change_time);
         self.replica.set_budget_state(peer, budget);

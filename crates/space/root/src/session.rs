@@ -65,6 +65,8 @@ pub(crate) struct Session {
     pub budget: BudgetState,
     /// See [`crate::Replica::set_pass_direct`].
     pub is_direct: bool,
+    /// See [`crate::Replica::set_peer_crosslinked`].
+    pub is_crosslinked: bool,
     /// The highest block that the peer has listed or been sent. A replayed summary does not lower it.
     pub highest_block: Position,
     /// The last block from this peer. Its branch is exempt from eviction, since a certificate may follow.

@@ -48,6 +48,31 @@ fn keep_pass_bytes_independent_of_the_fleet_size() {
     assert!(large_bytes < small_bytes * 1.25, "p99 grows from {small_bytes} to {large_bytes} bytes");
 }
 
+/// The target has no ground pass after hour 2, and each satellite has an hourly crosslink with one neighbor.
+#[test]
+fn route_commands_over_crosslinks_without_flooding_votes_and_outcomes() {
+    let create_burn = |index: u16| (2.0 + f64::from(index) / 120.0, CENTERS[usize::from(index) % 3], index);
+    let commands = Vec::from_iter((1..=SATELLITE_COUNT).map(create_burn));
+    let rotate_centers = |satellite, hour| CENTERS[(usize::from(satellite) + hour) % 3];
+    let mut scenario = create_large_scenario(SATELLITE_COUNT, 8, &commands, rotate_centers);
+    let direct_bytes = run_without_violation(&scenario).total_pass_bytes.gateways;
+    let is_kept = |contact: &Contact| {
+        contact.start < convert_hours(2.0) || ![contact.sender, contact.receiver].contains(&NodeId(TARGET))
+    };
+    let pairs = (0..8).flat_map(|hour| (1..SATELLITE_COUNT).step_by(2).map(move |first| (hour, [first, first + 1])));
+    let crosslinks =
+        pairs.flat_map(|(hour, pair)| create_contacts(convert_hours(f64::from(hour) + 0.5), pair.map(NodeId)));
+    scenario.plan = scenario.plan.filter_contacts(is_kept).merge_plan(&ContactPlan::new(crosslinks));
+    scenario.actual = scenario.plan.clone();
+    let report = run_without_violation(&scenario);
+    assert_eq!(list_statuses(&report), vec![Executed; commands.len()]);
+    let routed_bytes = report.total_pass_bytes.gateways;
+    assert!(
+        routed_bytes < direct_bytes * 3 / 2,
+        "crosslinks raise the uplinks from {direct_bytes} to {routed_bytes} bytes"
+    );
+}
+
 /// Each side has half of the satellites, so a quorum needs the votes that the first two satellites carry.
 #[test]
 fn carry_votes_commands_and_outcomes_across_a_wan_partition() {

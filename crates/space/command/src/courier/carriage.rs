@@ -1,6 +1,7 @@
 //! Decides which other satellites' data a peer gets.
 //!
-//! A satellite that is no carrier gets only what is overdue, and what ends the commands that it holds all the same.
+//! In a direct pass, a satellite gets only what is overdue, and what ends the commands that it holds. One with crosslinks also gets
+//! the commands that the plan routes through it, and every cancellation.
 
 use super::session::CourierSession;
 use super::{Courier, OVERDUE_MS, SessionKind, Tag};
@@ -18,13 +19,23 @@ pub struct OverdueSatellites {
 }
 
 impl Courier {
-    /// Sets whether the open ground pass with `peer` is *direct*, which means that its satellite is no carrier. A satellite sets
-    /// that if its gateway may.
+    /// Sets whether the open pass with `peer` is *direct*, which means that it floods nothing. A satellite sets that if its
+    /// gateways may.
     pub fn set_pass_direct(&mut self, peer: NodeId, is_direct: bool) {
         if let Some(session) = self.sessions.get_mut(&peer)
             && session.is_direct != is_direct
         {
             session.is_direct = is_direct;
+            session.queue_revision = None;
+        }
+    }
+
+    /// On a gateway: sets whether the plan has a crosslink of `peer`, whose pass is open.
+    pub fn set_peer_crosslinked(&mut self, peer: NodeId, is_crosslinked: bool) {
+        if let Some(session) = self.sessions.get_mut(&peer)
+            && session.is_crosslinked != is_crosslinked
+        {
+            session.is_crosslinked = is_crosslinked;
             session.queue_revision = None;
         }
     }
@@ -46,6 +57,11 @@ impl Courier {
         session.is_direct && self.config.node.is_center()
     }
 
+    /// Returns whether `session` is a direct uplink to a satellite without crosslinks.
+    pub(super) fn is_leaf_uplink(&self, session: &CourierSession) -> bool {
+        self.is_direct_uplink(session) && !session.is_crosslinked
+    }
+
     /// Lists the satellites for which `session` can have an item or a barrier.
     pub(super) fn list_relevant_satellites(
         &mut self,
@@ -54,7 +70,7 @@ impl Courier {
         session: &CourierSession,
     ) -> BTreeSet<NodeId> {
         let is_scope_known = session.peer_scope.is_some() || session.kind == SessionKind::OneWayPass;
-        let mut satellites = if self.is_direct_uplink(session) && is_scope_known {
+        let mut satellites = if self.is_leaf_uplink(session) && is_scope_known {
             self.update_overdue_satellites(now);
             let carried = session.peer_scope.iter().flatten().chain(&self.overdue.satellites);
             carried.copied().chain(self.cancellations.list_targets()).collect()
@@ -71,7 +87,7 @@ impl Courier {
         if !cancellations().any(|held| self.is_repetition_due(peer, session, held.received_at)) {
             return false;
         }
-        if !self.is_direct_uplink(session) {
+        if !self.is_leaf_uplink(session) {
             return true;
         }
         if session.kind == SessionKind::OneWayPass {
@@ -99,7 +115,7 @@ impl Courier {
         if !registry.parameters.has_wan || target == peer || target == node {
             return true;
         }
-        if self.is_direct_uplink(session) {
+        if self.is_leaf_uplink(session) {
             return false;
         }
         let is_connected =

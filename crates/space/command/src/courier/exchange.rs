@@ -86,7 +86,7 @@ impl Courier {
     ) -> Vec<(Rank, Position, Item)> {
         let known = &session.known;
         let is_repetition_due = |received_at| self.is_repetition_due(peer, session, received_at);
-        let is_flooding = satellite == peer || !self.is_direct_uplink(session);
+        let is_flooding = satellite == peer || !session.is_direct;
         let mut items = Vec::new();
         let ids =
             StoreId::for_all_keys(satellite).into_iter().filter(|_| satellite == peer || !self.is_retired_peer(peer));

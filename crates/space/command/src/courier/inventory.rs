@@ -1,7 +1,7 @@
 //! The inventories that open a session.
 //!
-//! Each side normally lists all that it does not need. A gateway holds the whole fleet's data, so in a pass with a satellite that
-//! is no carrier it waits for that satellite's inventory, and lists only which of those items it has.
+//! Each side normally lists all that it does not need. A gateway holds the whole fleet's data, so in a direct pass
+//! it waits for that satellite's inventory, and lists only which of those items it has.
 
 use super::session::CourierSession;
 use super::{Courier, CourierMessage, SequenceMask, SessionKind, Tag};
@@ -23,7 +23,7 @@ impl SessionKind {
 impl Courier {
     /// Queues this node's inventory, after its [`CourierMessage::Scope`] if that is due.
     pub(super) fn send_inventory(&self, now: MissionTime, peer: NodeId, session: &mut CourierSession) {
-        let has_scope = session.is_direct && self.config.node.is_satellite() && self.has_barriers();
+        let has_scope = session.is_direct && peer.is_center() && self.has_barriers();
         if has_scope {
             let carried = self.list_held_satellites().into_iter().filter(|satellite| *satellite != self.config.node);
             session.outgoing.push_back(CourierMessage::Scope(carried.collect()));

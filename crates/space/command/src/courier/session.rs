@@ -59,6 +59,8 @@ pub struct CourierSession {
     pub(super) kind: SessionKind,
     /// See [`Courier::set_pass_direct`].
     pub(super) is_direct: bool,
+    /// See [`Courier::set_peer_crosslinked`].
+    pub(super) is_crosslinked: bool,
     /// The peer, and the satellites of its last [`CourierMessage::Scope`].
     pub(super) peer_scope: Option<BTreeSet<NodeId>>,
     is_inventory_due: bool,
@@ -392,7 +394,7 @@ impl Courier {
         if !(1..=CARRIAGE_BUDGET_BYTES - MIN_CARRIAGE_BYTES).contains(&session.carriage_budget) {
             return false;
         }
-        if self.is_direct_uplink(session) {
+        if self.is_leaf_uplink(session) {
             return true;
         }
         let direct_blobs = (session.blob_requests.iter())

@@ -1,7 +1,7 @@
-//! What a gateway withholds from a satellite that is no carrier, and when it stops doing so.
+//! What a gateway withholds in a direct pass, and when it stops doing so.
 //!
-//! Gateways collect all votes and complaints over the WAN, so such a satellite needs only their certificates. It needs a pending
-//! anchor only to complain about a proposer that omits it.
+//! Gateways collect all votes and complaints over the WAN, so a satellite needs only their certificates. It needs a pending
+//! anchor or a readiness signature only to complain about a proposer that omits it.
 
 use super::{Replica, Verdict, send::STALL_TIMEOUT_MS};
 use crate::{Heartbeat, Item, MINUTE_MS, Message, PackedBlock, PackedCertificate, Proposer, SessionKind};
@@ -18,12 +18,21 @@ impl Replica {
         self.get_committee().is_large()
     }
 
-    /// On a gateway: sets whether the open pass with `peer` is *direct*, which means that `peer` is no carrier.
+    /// On a gateway: sets whether the open pass with `peer` is *direct*, which means that it floods nothing.
     pub fn set_pass_direct(&mut self, peer: NodeId, is_direct: bool) {
         if let Some(session) = self.sessions.get_mut(&peer).filter(|session| session.is_direct != is_direct) {
             session.is_direct = is_direct;
             session.idle_revision = None;
         }
+    }
+
+    /// On a gateway: sets whether the plan has a crosslink of `peer`. It then brings others' votes, so summaries list all.
+    pub fn set_peer_crosslinked(&mut self, peer: NodeId, is_crosslinked: bool) {
+        self.sessions.entry(peer).and_modify(|session| session.is_crosslinked = is_crosslinked);
+    }
+
+    pub fn is_peer_crosslinked(&self, peer: NodeId) -> bool {
+        self.sessions.get(&peer).is_some_and(|session| session.is_crosslinked)
     }
 
     /// On a gateway: returns whether some gateway is alive and reaches this one only through other nodes. Each side of a partition
@@ -54,13 +63,18 @@ impl Replica {
 
     /// Returns whether a direct pass carries the pending anchors and the endorsement of `log`.
     pub(super) fn has_overdue_anchor(&self, log: LogId) -> bool {
-        let timeout_ms = self.get_block_interval_ms().saturating_add(INCLUSION_TIMEOUT_MS);
-        let is_overdue = |(center, start): (Option<NodeId>, MissionTime)| {
-            center == Some(log.center) && self.now.get_ms_since(start) >= timeout_ms
-        };
-        self.get_proposer().get_location(self.get_proposer_registry()).is_satellite()
-            || self.pool.list_waits().chain(self.pool.list_endorsement_waits()).any(is_overdue)
+        self.has_overdue_wait(Some(log.center))
             || self.pool.list_keyed_items().any(|(key, _)| *key == ItemKey::Evidence(log))
+    }
+
+    /// Returns whether satellites must see what the proposer omits: an item of `center`, or one without a center.
+    pub(super) fn has_overdue_wait(&self, center: Option<NodeId>) -> bool {
+        let timeout_ms = self.get_block_interval_ms().saturating_add(INCLUSION_TIMEOUT_MS);
+        let is_overdue = |wait: (_, MissionTime)| wait.0 == center && self.now.get_ms_since(wait.1) >= timeout_ms;
+        // No item may follow a committee change.
+        self.get_proposer().get_location(self.get_proposer_registry()).is_satellite()
+            || (!self.tree.get_tip().changes_committee()
+                && self.pool.list_waits().chain(self.pool.list_endorsement_waits()).any(is_overdue))
     }
 
     /// Validators send an anchor to every gateway, and the gateway of their center repeats it. In a large fleet no other echoes it,

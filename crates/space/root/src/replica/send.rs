@@ -31,6 +31,8 @@ struct SendLimits {
     sends_chunks: bool,
     /// See [`Replica::is_pass_direct`].
     is_direct: bool,
+    /// See [`Replica::set_peer_crosslinked`].
+    is_crosslinked: bool,
     /// See [`Replica::is_session_packed`].
     is_packed: bool,
 }
@@ -84,13 +86,22 @@ impl Replica {
             return None;
         }
         let mut knowledge = session.knowledge.take()?;
-        let Session { block_streak, budget, is_sending_all_blocks, .. } = *session;
+        let Session { block_streak, budget, is_crosslinked, is_sending_all_blocks, .. } = *session;
         let last_budgeted_block =
             (!is_sending_all_blocks || session.summary_received.is_some()).then_some(session.highest_block);
         let sends_chunks = session.summary_received.is_some() || session.has_sent_registry;
         let (kind, has_summary) = (session.kind?, session.summary_received.is_some());
         let (is_direct, is_packed) = (self.is_pass_direct(peer), self.is_session_packed(peer));
-        let limits = SendLimits { kind, block_streak, budget, last_budgeted_block, sends_chunks, is_direct, is_packed };
+        let limits = SendLimits {
+            kind,
+            block_streak,
+            budget,
+            last_budgeted_block,
+            sends_chunks,
+            is_direct,
+            is_crosslinked,
+            is_packed,
+        };
         let message = self.select_message(&mut knowledge, limits);
         let revision = self.revision;
         let has_new_registry = self.get_final_state().registry.governance_sequence > 0;
@@ -158,10 +169,10 @@ impl Replica {
     fn create_summary(&self, peer: NodeId, needs_reply: bool) -> Summary {
         let progress = self.get_progress();
         let mut votes: BTreeMap<(Phase, View), Vec<&Vote>> = BTreeMap::new();
-        let is_direct = self.is_pass_direct(peer);
+        let has_own_votes_only = self.is_pass_direct(peer) && !self.is_peer_crosslinked(peer);
         for phase in Phase::ALL {
             let open_votes = self.get_votes(phase).list_votes_above(self.get_certified(phase).into());
-            for vote in open_votes.filter(|vote| !is_direct || vote.voter == peer) {
+            for vote in open_votes.filter(|vote| !has_own_votes_only || vote.voter == peer) {
                 votes.entry((phase, vote.statement.block.view)).or_default().push(vote);
             }
         }
@@ -263,6 +274,8 @@ impl Replica {
         {
             return Some(message);
         }
+        // With only the signatures from its crosslinks, a satellite would end a round of the admission too early.
+        let sends_readiness = || !limits.is_direct || limits.is_crosslinked || self.has_overdue_wait(None);
         (self.select_block(peer, limits))
             .or_else(|| self.select_votes(peer, limits))
             .or_else(|| self.select_lock_report(peer))
@@ -270,7 +283,7 @@ impl Replica {
             .or_else(|| self.select_complaints(peer, limits, honest_threshold))
             .or_else(|| self.select_reports(peer))
             .or_else(|| self.select_item(peer, limits))
-            .or_else(|| self.select_readiness(peer))
+            .or_else(|| sends_readiness().then(|| self.select_readiness(peer))?)
             .or_else(|| self.select_denial(peer))
             .or_else(|| if limits.is_budget_exhausted() { None } else { self.select_complaints(peer, limits, 1) })
     }

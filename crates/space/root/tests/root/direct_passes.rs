@@ -42,6 +42,34 @@ fn withhold_votes_and_pending_anchors_until_they_are_overdue() {
 }
 
 #[test]
+fn withhold_readiness_until_its_operation_is_overdue_and_anchors_during_a_committee_change() {
+    let forge = Forge::new(&FleetSpec::new(7, 3));
+    let operation = forge.fleet.sign_queued_governance(0, 0, vec![GovernanceAction::RetireSatellite { id: NodeId(7) }]);
+    let subject = ReadinessSubject::VotingKey(operation.operation.compute_id());
+    let readiness = Readiness { committee_epoch: 0, subject };
+    let sign_readiness = |id| (NodeId(id), forge.fleet.context.sign_bls(&*forge.create_signer(NodeId(id)), &readiness));
+    let mut gateway = start_gateway(&forge, &[]);
+    let item = Item::Governance(operation.into());
+    assert!(gateway.submit_item(MissionTime::ZERO, item.clone()));
+    deliver(
+        &mut gateway,
+        Message::Readiness(ReadinessBatch { readiness, signatures: (1..=6).map(sign_readiness).collect() }),
+    );
+    let has_readiness = |minutes| {
+        list_uplink(&gateway, minutes * MINUTE_MS, true).iter().any(|message| matches!(message, Message::Readiness(_)))
+    };
+    assert_eq!([9, 11].map(has_readiness), [false, true]);
+
+    deliver(&mut gateway, forge.sign_block(&forge.build_block(&forge.get_genesis_block(), 0, vec![item]), None));
+    assert!(gateway.submit_item(MissionTime::ZERO, forge.create_anchor(get_log(1), 0, 8)));
+    let messages = list_uplink(&gateway, HOUR_MS, true);
+    assert!(
+        !messages.iter().any(|message| matches!(message, Message::Item(_) | Message::Readiness(_))),
+        "{messages:?}"
+    );
+}
+
+#[test]
 fn echo_an_anchor_of_another_center_only_after_a_summary_without_it() {
     let forge = Forge::new(&FleetSpec::new(65, 3));
     for (center_index, expected_count) in [(1, 1), (2, 0)] {

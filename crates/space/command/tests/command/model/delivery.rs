@@ -21,6 +21,8 @@ const GATEWAYS: [NodeId; 2] = [GATEWAY, OTHER_GATEWAY];
 const NODES: [NodeId; 4] = [GATEWAY, OTHER_GATEWAY, CARRIER, TARGET];
 /// From this seed on, a gateway takes the satellite for no carrier in half of its passes.
 const FIRST_DIRECT_SEED: u64 = 10_000;
+/// From this seed on, every pass and crosslink is direct, and the plan gives each satellite a crosslink.
+const FIRST_CROSSLINKED_SEED: u64 = 1_000_000_000;
 
 struct Network {
     satellite: TestSatellite,
@@ -187,6 +189,10 @@ impl Network {
             let is_direct = if self.has_faults { self.draw_number(2) == 0 } else { second == TARGET };
             self.get_courier(first).set_pass_direct(second, is_direct);
             self.get_courier(second).set_pass_direct(first, true);
+        }
+        if self.seed >= FIRST_CROSSLINKED_SEED && second.is_satellite() {
+            directions.iter().for_each(|&(node, peer)| self.get_courier(node).set_pass_direct(peer, true));
+            self.get_courier(first).set_peer_crosslinked(second, first.is_center());
         }
         let turn_count = if self.has_faults { 2 + self.draw_number(20) } else { 200 };
         for (sender, receiver) in directions.repeat(turn_count) {
@@ -355,6 +361,7 @@ fn deliver_causally_and_end_every_command_with_direct_passes() {
         let seed = FIRST_DIRECT_SEED + 100 * index;
         check_delivery(format, seed..seed + 50, DIRECT_SESSIONS);
         check_delivery(format, seed + 50..seed + 100, CARRIED_SESSIONS);
+        check_delivery(format, FIRST_CROSSLINKED_SEED..FIRST_CROSSLINKED_SEED + 50, CARRIED_SESSIONS);
     }
 }
 
