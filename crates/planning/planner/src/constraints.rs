@@ -38,8 +38,8 @@ pub enum Violation {
 
 /// Checks that no pass of `added` needs a radio while `plan`, which includes `added`, points it at another node.
 pub fn check_added_passes(plan: &ContactPlan, added: &ContactPlan) -> Result<(), Violation> {
-    // The plan in force names no sites, so a center has as many antennas as its other passes use at once.
-    let antennas = &Antennas::new(plan, &plan.subtract_plan(added));
+    // A center without declared sites, as in the plan in force, counts as one antenna.
+    let antennas = &Antennas::new(plan, &ContactPlan::default());
     let passes = plan.list_passes();
     for pass in added.list_passes() {
         let others = passes.iter().copied().filter(|other| other.get_nodes() != pass.get_nodes());

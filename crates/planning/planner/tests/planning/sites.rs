@@ -63,23 +63,10 @@ fn move_passes_from_silent_site_to_antennas_of_the_other() {
 }
 
 #[test]
-fn add_overlapping_passes_up_to_the_declared_or_used_antennas() {
+fn accept_overlapping_passes_up_to_the_declared_antennas() {
     let opportunities = create_opportunities();
     let baseline = create_baseline(&opportunities, &Default::default(), 1);
     assert_eq!(count_used_antennas(&baseline), 2);
     assert_eq!(check_added_passes(&baseline, &baseline), Ok(()));
     assert!(check_added_passes(&opportunities, &opportunities).is_err());
-
-    // Passes of 8 minutes, without sites, as in the plan in force.
-    let create_plan = |start_minutes: &[u64]| {
-        ContactPlan::from_bookings(start_minutes.iter().map(|&minute| {
-            let start = MissionTime(minute * MINUTE_MS);
-            let satellite = NodeId(1 + minute as u16);
-            let pass = Pass { start, end: start.add_ms(8 * MINUTE_MS), satellite, peer: CENTER };
-            PassBooking { pass, bytes_per_s: 2000 }
-        }))
-    };
-    assert_eq!(check_added_passes(&create_plan(&[0, 1, 20, 21]), &create_plan(&[21])), Ok(()));
-    assert!(check_added_passes(&create_plan(&[0, 1, 20, 21, 22]), &create_plan(&[22])).is_err());
-    assert!(check_added_passes(&create_plan(&[0, 20, 21]), &create_plan(&[21])).is_err());
 }
