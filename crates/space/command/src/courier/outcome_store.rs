@@ -33,6 +33,8 @@ pub struct OutcomeStore {
     pub requested: RequestedOutcomes,
     /// Only a satellite has a chain.
     pub chain: Option<OutcomeChain>,
+    /// The chain has an unsigned outcome of a command without a time, for which its operator may be waiting.
+    pub has_untimed_outcome: bool,
     pub chain_statuses: OnceLock<Vec<ChainStatus>>,
     /// A live peer has returned this satellite's own outcomes since the start.
     pub has_returned_outcomes: bool,

@@ -10,7 +10,7 @@ use orbital_protocol::*;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-/// A crosslink, which may be permanent, takes the outcomes of sequences at most this often.
+/// A crosslink, which may be permanent, takes the outcomes of timed sequences at most this often.
 const CROSSLINK_BATCH_DELAY_MS: u64 = HOUR_MS;
 
 impl Courier {
@@ -43,6 +43,7 @@ impl Courier {
             .or_else(|| self.cancellations.list_for_command(outcome.command).next().map(|held| held.get_share()));
         let held = self.bundles.find_bundle(outcome.command);
         let is_batchable = held.is_some_and(|held| get_command(&held.bundle).sequence.is_some());
+        self.outcomes.has_untimed_outcome |= held.is_some_and(|held| held.get_order().execute_at.is_none());
         self.get_chain_mut().queue_outcome(now, outcome, share, is_batchable);
     }
 
@@ -50,7 +51,8 @@ impl Courier {
     /// They do until a pass can take them. `is_gate_busy`: the next outcome follows at once.
     pub fn has_open_batch(&self, gate_time: MissionTime, is_gate_busy: bool) -> bool {
         self.outcomes.chain.as_ref().and_then(OutcomeChain::find_open_batch_time).is_some_and(|oldest_time| {
-            let is_overdue = gate_time.0.abs_diff(oldest_time.0) >= CROSSLINK_BATCH_DELAY_MS;
+            let is_overdue =
+                self.outcomes.has_untimed_outcome || gate_time.0.abs_diff(oldest_time.0) >= CROSSLINK_BATCH_DELAY_MS;
             is_gate_busy || !self.sessions.keys().any(|peer| peer.is_center() || is_overdue)
         })
     }
@@ -65,6 +67,7 @@ impl Courier {
             store.remove_reports(|held| replaced_keys.contains(&held.key));
         }
         reports.extend(self.get_chain_mut().sign_links(now, incarnation));
+        self.outcomes.has_untimed_outcome = false;
         for report in reports {
             self.store_own_link(now, report);
         }

@@ -218,3 +218,22 @@ fn encode_chain_and_courier_records_as_known() {
         ]
     );
 }
+
+#[test]
+fn withhold_only_the_outcomes_of_timed_sequences_from_a_crosslink() {
+    for (execute_at, expected) in [(Some(from_hours(1)), true), (None, false)] {
+        let mut ledger = Ledger::new();
+        let orders = [0, 1].map(|nonce| CommandOrder { execute_at, ..create_routine(nonce) });
+        let signer = ledger.keys.create_signer(KeyOwner::Principal(BOTH_OPERATORS[0]));
+        let registry = &ledger.head.state.registry;
+        let signed = SignedCommand::sign_orders(&ledger.keys.context, registry, BOTH_OPERATORS[0], &*signer, &orders);
+        let bundle = ledger.log_command(signed[0].clone());
+        let Satellite { mut courier, .. } = Satellite::start_boot(&ledger, 0, Arc::default());
+        courier.insert_bundle(START, Source::Local, bundle).unwrap();
+        let (command, kind) = (orders[0].compute_id(), OutcomeKind::Executed);
+        courier.record_outcome(START, Outcome { command, center: CENTERS[0], satellite: TARGET, kind, time: START });
+        assert!(courier.has_open_batch(START, false), "no link can take the outcome");
+        courier.open_session(START, NodeId(1), SessionKind::TwoWayPass);
+        assert_eq!(courier.has_open_batch(START, false), expected, "execute_at {execute_at:?}");
+    }
+}
