@@ -637,6 +637,28 @@ fn run_commands_of_a_port_in_the_order_sent_across_a_crash_of_the_gate() {
     assert_eq!(event["predecessor"], burn_id);
 }
 
+/// The gate is killed once it has stored the second burst, of which it has logged any part.
+#[test]
+fn sign_a_burst_of_packets_as_a_sequence_and_run_each_once_in_order_across_a_crash() {
+    let cluster = TestCluster::start_cluster(ALL_NODES);
+    let packets = Vec::from_iter((0..40).map(create_packet));
+    let packets = Vec::from_iter(&packets);
+    let gate = TestGate::start_gate(&cluster);
+    for burst in packets.chunks(20) {
+        gate.process.send_signal(Signal::STOP);
+        gate.send_packets(burst);
+        gate.process.send_signal(Signal::CONT);
+        gate.wait_for_logged_commands(20);
+    }
+    gate.exchange_telemetry(0);
+    gate.end_gate(Signal::KILL);
+    let gate = TestGate::start_gate(&cluster);
+    assert_executions(&cluster, &packets);
+    assert_eq!(select_events(&gate.end_gate(Signal::TERM), "command-failed"), [Value::Null; 0]);
+    let signatures = list_logged_values(&cluster, "/signatures/0/1");
+    assert!(signatures.len() >= 40 && BTreeSet::from_iter(&signatures).len() < 30, "{signatures:?}");
+}
+
 #[test]
 fn run_each_uncancelled_command_once_after_the_cancellation_of_a_burn() {
     let cluster = TestCluster::start_cluster(ALL_NODES);

@@ -14,7 +14,7 @@ use orbital_client::{
     Client, ClientError, CommandStage, DurableSubmitter, EntryLocation, OutboxError, Refusal, SubmissionRoute,
 };
 use orbital_protocol::ledger::list_mirror_centers;
-use orbital_protocol::{CommandClass, CommandError, Entry, Hash, NodeId};
+use orbital_protocol::{CommandClass, CommandError, CommandId, Entry, Hash, NodeId};
 use std::time::Duration;
 
 /// How often the gate asks a center that answers for its pending operations, before it leaves a packet unsigned.
@@ -22,12 +22,12 @@ const TABLE_ATTEMPT_COUNT: usize = 3;
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// The error is the reason for the command's failure.
-type IssueResult = Result<CommandEntry, String>;
+pub(crate) type IssueResult = Result<CommandEntry, String>;
 
-struct CommandEntry {
-    location: EntryLocation,
-    leaf_hash: Hash,
-    is_signed: bool,
+pub(crate) struct CommandEntry {
+    pub location: EntryLocation,
+    pub leaf_hash: Hash,
+    pub is_signed: bool,
 }
 
 pub(crate) struct CommandIssuer<'a> {
@@ -41,8 +41,8 @@ pub(crate) struct CommandIssuer<'a> {
 impl CommandIssuer<'_> {
     /// Runs until the queue is closed and has no command. The oldest `recovered_count` commands are of the previous run.
     pub async fn issue_commands(&self, mut recovered_count: usize) -> Result<(), OutboxError> {
-        // Commands are submitted one at a time, and a failure is synced first. So none follows one that is not in the log,
-        // unless the disk has lost a removal.
+        // One submission is made at a time, and a failure is synced first. So no command follows one that is not in the log,
+        // unless they shared a submission or the disk has lost a removal.
         let mut may_be_submitted = recovered_count > 0;
         let mut pending_table = PendingHazardTable::default();
         loop {
@@ -52,44 +52,53 @@ impl CommandIssuer<'_> {
             });
             let Some((number, command)) = oldest else { return Ok(()) };
             may_be_submitted &= command.log.epoch != UNSUBMITTED_EPOCH || self.queue.is_damaged;
+            may_be_submitted |= command.log.epoch != UNSUBMITTED_EPOCH && command.is_classified;
             let attempt = tokio::select! {
                 biased;
                 result = self.issue_command(number, command.clone(), may_be_submitted, &mut pending_table) => Ok(result?),
                 refusal = self.wait_for_key_refusal(command.log.center) => Err(refusal),
             };
-            let command = self.queue.read_state(|state| state.commands.get(&number).cloned()).unwrap_or(command);
-            let (result, was_logged) = attempt.unwrap_or_else(|refusal| {
+            let (results, was_logged) = attempt.unwrap_or_else(|refusal| {
+                let command = self.read_command(number).unwrap_or(command);
                 let may_be_logged = may_be_submitted || command.log.epoch != UNSUBMITTED_EPOCH;
-                (
-                    Err(format!("{refusal}{}", if may_be_logged { "; it may be in the log" } else { "" })),
-                    may_be_submitted,
-                )
+                let reason = format!("{refusal}{}", if may_be_logged { "; it may be in the log" } else { "" });
+                (vec![(number, command, Err(reason))], may_be_submitted)
             });
-            recovered_count = recovered_count.saturating_sub(1);
+            recovered_count = recovered_count.saturating_sub(results.len());
             may_be_submitted = recovered_count > 0 && (was_logged || self.queue.is_damaged);
-            pending_table.record_removal();
-            self.finish_command(number, command, result).await?;
+            for (number, command, result) in results {
+                pending_table.record_removal();
+                self.finish_command(number, command, result).await?;
+            }
         }
     }
 
-    /// Returns the result, and whether the previous run has logged the command.
+    /// Returns the result of `command` and of those that have shared its submission, and whether the previous run has logged it.
     async fn issue_command(
         &self,
         number: u64,
         mut command: QueuedCommand,
         may_be_submitted: bool,
         pending_table: &mut PendingHazardTable,
-    ) -> Result<(IssueResult, bool), OutboxError> {
+    ) -> Result<(Vec<(u64, QueuedCommand, IssueResult)>, bool), OutboxError> {
         let mut route = self.submitter.lock_route().await;
         if may_be_submitted && let Some(result) = self.recover_command(&mut route, &command).await {
             let was_logged = result.is_ok();
-            return Ok((result, was_logged));
+            return Ok((vec![(number, command, result)], was_logged));
         }
         let pending_class = self.fetch_pending_class(&mut route, pending_table, &command).await;
         if !may_be_submitted {
+            if let Some(results) = self.submit_batch(&mut route, pending_table).await? {
+                return Ok((results, false));
+            }
             self.update_order(number, &mut command, pending_class);
         }
-        Ok((self.submit_command(&mut route, number, command, pending_class).await?, false))
+        let result = self.submit_command(&mut route, number, command.clone(), pending_class).await?;
+        Ok((vec![(number, self.read_command(number).unwrap_or(command), result)], false))
+    }
+
+    fn read_command(&self, number: u64) -> Option<QueuedCommand> {
+        self.queue.read_state(|state| state.commands.get(&number).cloned())
     }
 
     /// Completes once the gate's key is revoked or replaced, which the route would treat as an outage without an end. A
@@ -140,21 +149,31 @@ impl CommandIssuer<'_> {
         }
     }
 
-    /// Gives an order that was never submitted its predecessor, and the incarnation, the dictionary and the class of the
-    /// current root head. The head at its arrival may be as old as the gate's last orderly stop.
+    /// Applies [`Self::finalize_order`] to the oldest command, and stores it.
     fn update_order(&self, number: u64, command: &mut QueuedCommand, pending_class: CommandClass) {
-        let state = &self.client.get_session().get_head().state;
-        let mut order = command.order.clone();
-        order.incarnation = state.get_incarnation(order.satellite);
-        order.extensions.dictionary = state.registry.extensions.find_dictionary_digest(&order.action);
-        order.predecessor = self.queue.read_state(|state| state.find_predecessor(command));
-        let is_routine_only = !self.sign_hazardous_commands && self.is_routine(command, pending_class);
-        order.set_routine_only(is_routine_only, state.registry.get_format());
-        if order != command.order || !command.is_classified {
-            command.order = order;
-            command.is_classified = true;
+        let previous = (command.order.clone(), command.is_classified);
+        self.finalize_order(command, self.queue.read_state(|state| state.find_predecessor(command)), pending_class);
+        if previous != (command.order.clone(), true) {
             self.queue.update_state(|update| update.set_command(number, command.clone()));
         }
+    }
+
+    /// Gives an order that was never submitted its predecessor, and the incarnation, the dictionary and the class of the
+    /// current root head. The head at its arrival may be as old as the gate's last orderly stop.
+    pub fn finalize_order(
+        &self,
+        command: &mut QueuedCommand,
+        predecessor: Option<CommandId>,
+        pending_class: CommandClass,
+    ) {
+        let state = &self.client.get_session().get_head().state;
+        let is_routine_only = !self.sign_hazardous_commands && self.is_routine(command, pending_class);
+        let order = &mut command.order;
+        order.incarnation = state.get_incarnation(order.satellite);
+        order.extensions.dictionary = state.registry.extensions.find_dictionary_digest(&order.action);
+        order.predecessor = predecessor;
+        order.set_routine_only(is_routine_only, state.registry.get_format());
+        command.is_classified = true;
     }
 
     fn classify_command(&self, command: &QueuedCommand) -> CommandClass {

@@ -20,6 +20,7 @@ mod frames;
 mod gate;
 mod input;
 mod issuer;
+mod issuer_batch;
 mod migration;
 mod multicast;
 mod pending_table;

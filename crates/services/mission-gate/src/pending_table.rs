@@ -30,6 +30,11 @@ impl PendingHazardTable {
         self.0.as_ref().map(|(table, _)| table.classify_action(action))
     }
 
+    /// Returns the last answer, and how many of the oldest commands it may classify.
+    pub fn get_table(&self) -> Option<(&HazardTable, usize)> {
+        self.0.as_ref().map(|(table, command_count)| (table, *command_count))
+    }
+
     /// Must be called once for each command that leaves the queue.
     pub fn record_removal(&mut self) {
         self.0 = self.0.take().filter(|(_, count)| *count > 1).map(|(table, count)| (table, count - 1));

@@ -83,7 +83,7 @@ impl QueuedCommand {
     }
 
     /// Returns the identifier of `previous`, unless its window had ended when this command arrived.
-    fn select_predecessor(&self, previous: Option<&Self>) -> Option<CommandId> {
+    pub fn select_predecessor(&self, previous: Option<&Self>) -> Option<CommandId> {
         Some(previous.filter(|previous| previous.order.not_after >= self.order.not_before)?.order.compute_id())
     }
 

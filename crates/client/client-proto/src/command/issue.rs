@@ -158,6 +158,11 @@ impl Submitter {
     /// invalid, none is logged.
     pub async fn issue_campaign(&self, orders: Vec<CommandOrder>) -> Result<(), ClientError> {
         self.get_client().announce_orders(self.get_center(), &Vec::from_iter(&orders), false).await?;
+        self.submit_commands(self.sign_new_orders(&orders)?).await.map(drop)
+    }
+
+    /// Signs `orders` as their operator, as [sequences](SignedCommand::sign_orders) where they form any. Fails if one is invalid.
+    pub fn sign_new_orders(&self, orders: &[CommandOrder]) -> Result<Vec<SignedCommand>, ClientError> {
         let client = self.get_client();
         let (context, head) = (client.get_session().get_context(), client.get_session().get_head());
         let commands = SignedCommand::try_sign_orders(
@@ -165,10 +170,9 @@ impl Submitter {
             &head.state.registry,
             client.get_principal()?,
             |digest| client.get_signer().sign_digest(digest),
-            &orders,
+            orders,
         )?;
-        let commands = commands.into_iter().map(|command| self.check_new_command(command)).collect::<Result<_, _>>()?;
-        self.submit_commands(commands).await.map(drop)
+        commands.into_iter().map(|command| self.check_new_command(command)).collect()
     }
 
     /// Signs each command of [`Client::get_campaign_reports`] that awaits approval, and returns their number. If one of
