@@ -142,8 +142,7 @@ impl Courier {
             self.overdue.oldest_arrivals.insert(target, (revision, arrival));
             satellites.extend(arrival.is_some_and(|time| now.get_ms_since(time) >= OVERDUE_MS).then_some(target));
         }
-        let requests =
-            self.outcomes.reports.iter().filter(|(_, store)| store.list_requested_keys(now).next().is_some());
+        let requests = self.outcomes.reports.iter().filter(|(_, store)| store.has_overdue_request(now));
         satellites.extend(requests.map(|(id, _)| id.satellite));
         self.overdue.satellites = satellites;
     }

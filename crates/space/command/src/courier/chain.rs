@@ -276,8 +276,8 @@ impl OutcomeChain {
         Arc::make_mut(&mut self.state).ground_pass_times.insert(gateway, now);
     }
 
-    /// Queues a heartbeat if ground passes do not suffice to deliver a head or to collect proofs.
-    pub fn queue_due_heartbeat(&mut self, now: MissionTime, required_center_count: usize) {
+    /// Queues a heartbeat if ground passes do not suffice to deliver a head or to collect proofs, which takes `required_gateway_count` gateways.
+    pub fn queue_due_heartbeat(&mut self, now: MissionTime, required_gateway_count: usize) {
         if !self.state.unsigned.iter().all(|unsigned| unsigned.is_batchable) {
             return;
         }
@@ -286,7 +286,7 @@ impl OutcomeChain {
         let is_recent = |time: MissionTime| get_age_ms(time) < HEARTBEAT_INTERVAL_MS;
         let gateway_count = self.state.ground_pass_times.values().filter(|time| is_recent(**time)).count();
         let oldest_key = self.state.unproven.front().map(|oldest| oldest.key);
-        let timeout_ms = if gateway_count < required_center_count { HEARTBEAT_INTERVAL_MS } else { PROOF_TIMEOUT_MS };
+        let timeout_ms = if gateway_count < required_gateway_count { HEARTBEAT_INTERVAL_MS } else { PROOF_TIMEOUT_MS };
         let is_proof_overdue = oldest_key.is_some_and(|key| get_age_ms(key.time) >= timeout_ms);
         let is_due = match self.state.last_heartbeat_time.is_some_and(is_recent) {
             // One heartbeat collects the proofs of one window, so a longer backlog needs several.

@@ -93,7 +93,8 @@ impl Courier {
         for (id, store) in ids.filter_map(|id| Some((id, self.outcomes.reports.get(&id)?))) {
             let is_own = id.satellite == self.config.node;
             let window = peer.is_satellite().then(|| store.compute_window(now, &self.list_evidence_requests(id)));
-            let requested_keys: BTreeSet<_> = store.list_requested_keys(now).collect();
+            let serves_request = is_flooding || store.has_overdue_request(now);
+            let requested_keys = BTreeSet::from_iter(store.list_requested_keys(now).take_while(|_| serves_request));
             for held in store.get_reports().values().filter(|held| !known.contains(&held.key.tag)) {
                 let lifetime_ms = held.forward_until.get_ms_since(now);
                 let (is_offered, lifetime_ms) = match &window {

@@ -6,7 +6,7 @@
 use super::chain::{MAX_CHAIN_BYTES, MIN_LINK_CHARGE_BYTES};
 use super::outcome_store::StoreId;
 use super::report::{Report, ReportKey, ReportProof};
-use super::{FORWARDING_PERIOD_MS, REQUEST_WINDOW_SIZE, RETENTION_MS, Share, Tag};
+use super::{FORWARDING_PERIOD_MS, OVERDUE_MS, REQUEST_WINDOW_SIZE, RETENTION_MS, Share, Tag};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
@@ -242,6 +242,12 @@ impl ReportStore {
             let reports = self.reports.range(request.first_key..).take(REQUEST_WINDOW_SIZE);
             reports.filter(|(key, held)| **key <= request.heartbeat_key && !held.is_settled).map(|(key, _)| *key)
         })
+    }
+
+    /// Returns whether ground passes have had [`OVERDUE_MS`] to deliver the proofs of [`Self::list_requested_keys`], in vain.
+    pub fn has_overdue_request(&self, now: MissionTime) -> bool {
+        self.request.is_some_and(|request| request.valid_until.get_ms_since(now) <= FORWARDING_PERIOD_MS - OVERDUE_MS)
+            && self.list_requested_keys(now).next().is_some()
     }
 
     /// Returns the keys of the reports that other satellites carry: the requested ones, then the newest, and `pinned_keys` besides.

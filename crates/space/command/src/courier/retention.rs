@@ -130,8 +130,13 @@ impl Courier {
         self.trim_stores(now, self.outcomes.reports.keys().map(|id| id.satellite).collect::<BTreeSet<_>>());
         self.renew_unproven_links(now);
         self.outcomes.reports.retain(|_, store| !store.is_empty());
+        let registry = &self.root.registry;
+        // A request goes to the whole fleet, and only a crosslink can answer it. Over a WAN, one gateway has every center's proofs.
+        let is_ground_only = registry.committee.is_large()
+            && registry.parameters.has_wan
+            && !self.peers.keys().any(|peer| peer.is_satellite());
         if let Some(chain) = &mut self.outcomes.chain {
-            chain.queue_due_heartbeat(now, get_required_center_count(&self.root.registry));
+            chain.queue_due_heartbeat(now, if is_ground_only { 1 } else { get_required_center_count(registry) });
         }
         self.outcomes.chain_statuses.take();
     }

@@ -237,3 +237,47 @@ fn withhold_only_the_outcomes_of_timed_sequences_from_a_crosslink() {
         assert_eq!(courier.has_open_batch(START, false), expected, "execute_at {execute_at:?}");
     }
 }
+
+fn count_heartbeats(satellite: &mut Satellite, now: MissionTime) -> usize {
+    satellite.courier.handle_timeout(now);
+    satellite.courier.sign_links(now, &satellite.signer, Some(0));
+    satellite.list_kept_links().iter().filter(|link| matches!(link.event, ChainEvent::Heartbeat { .. })).count()
+}
+
+#[test]
+fn request_no_proof_through_a_large_fleet_while_one_gateway_is_the_only_peer() {
+    for (satellite_count, has_crosslink, expected_count) in [(65, false, 0), (65, true, 1), (64, false, 1)] {
+        let mut satellite =
+            Satellite::start_boot(&Ledger::from_spec(&FleetSpec::new(satellite_count, 2)), 0, Arc::default());
+        satellite.list_sent_reports(from_hours(10));
+        if has_crosslink {
+            run_pass(&mut satellite.courier, from_hours(11), NodeId(1));
+        }
+        assert_eq!(
+            count_heartbeats(&mut satellite, from_hours(25)),
+            expected_count,
+            "{satellite_count}, {has_crosslink}"
+        );
+    }
+}
+
+#[test]
+fn carry_requested_links_in_a_direct_pass_only_once_the_request_is_overdue() {
+    let ledger = Ledger::from_spec(&FleetSpec::new(65, 2));
+    let mut satellite = Satellite::start_boot(&ledger, 0, Arc::default());
+    assert_eq!(count_heartbeats(&mut satellite, from_hours(25)), 1);
+    let mut gateway = create_courier(&ledger, CENTERS[0], ContactPlan::default());
+    for report in satellite.list_sent_reports(from_hours(25)) {
+        gateway.insert_report(from_hours(25), report).unwrap();
+    }
+    for (hour, expected) in [(36, false), (37, true)] {
+        let (now, peer) = (from_hours(hour), NodeId(1));
+        gateway.handle_timeout(now);
+        gateway.open_session(now, peer, SessionKind::TwoWayPass);
+        gateway.set_pass_direct(peer, true);
+        gateway.handle_message(now, peer, CourierMessage::Scope(Vec::new()), true);
+        gateway.handle_message(now, peer, CourierMessage::Inventory { tags: Vec::new(), is_starting: false }, true);
+        let mut messages = std::iter::from_fn(|| gateway.poll_message(now, peer, Urgency::Normal));
+        assert_eq!(messages.any(|message| matches!(message, CourierMessage::Reports(_))), expected, "hour {hour}");
+    }
+}
