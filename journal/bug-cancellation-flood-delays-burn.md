@@ -27,4 +27,11 @@ and revoking the operator drops the entries (`delay_command_by_cancellations_tha
 |---|---|
 | Divide the limit of 512 KiB among the centers | With 6 centers an owner cannot cancel one campaign of 2,000 commands, and with 42 hardly two entries fit |
 | Let a burn overtake the cancellations of those who may not cancel it | Its run can start a successor that they have cancelled, and the sender may not hold that |
-| The same, and the gate holds every command that they may cancel until their entries arrive | Sound by reading, and not built. It needs a manifest per signer and a durable hold in the gate |
+| The same, and the gate holds every command that they may cancel until their entries arrive | Sound by reading, and not built. It needs a manifest per signer and a durable hold in the gate. An unsigned manifest gives a hacked gateway a veto |
+| Pack the entries without loss | The test's 170 entries name 13,600 random identifiers, so 435 kB is the least. That passes the test, but a third center or random evidence fills the pass again |
+| Send only the cancellations of commands that the sender knows | A carrier may hold a command that the gateway does not |
+| The signer also signs a list of 8-byte tags, which goes first | 4 to 7 times fewer bytes, and a new format. It fails again with 42 centers |
+| Validators refuse by the usage that gateways report from other centers | Entries at two centers race, so it is no bound |
+
+Under the barrier's invariant a target must learn every identifier first, so only a fleet-wide limit at admission bounds the delay. That is the first option. It becomes usable once one target
+can cancel a whole sequence by its root, since a campaign then needs a few hundred bytes. The gate, the validators' trackers and the status would all have to match commands by that root.
