@@ -47,7 +47,7 @@ fn optimize_pass_list_and_keep_rows_marked_as_fixed() {
 }
 
 #[test]
-fn optimize_for_witness_votes_only_on_request() {
+fn optimize_for_witness_votes_by_default() {
     let directory = create_problem();
     let [two_phases, earlier_spelling, default, witness_votes] =
         ["--two-phases", "--fast-quorum off", "--running-fleet", "--witness-votes"].map(|option| {
@@ -57,7 +57,7 @@ fn optimize_for_witness_votes_only_on_request() {
             serde_json::from_str::<Value>(&output.unwrap()).unwrap()["baseline"].take()
         });
     assert_eq!(two_phases, earlier_spelling);
-    assert_eq!(two_phases, default);
+    assert_eq!(witness_votes, default);
     assert_ne!(two_phases, witness_votes);
 }
 

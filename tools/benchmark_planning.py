@@ -249,7 +249,7 @@ if __name__ == "__main__":
     parser.add_argument("--seed-count", type=int, default=9, help="runs per plan, each with other commands and misses")
     parser.add_argument("--expedited-count", type=int, default=100, help="commands to expedite, each in its own run")
     parser.add_argument("--option", action="append", default=[], help="of the optimizer, as in --option=--seed=2")
-    parser.add_argument("--finality", choices=("two-phase", "witness"), default="two-phase")
+    parser.add_argument("--finality", choices=("two-phase", "witness"), default="witness")
     parser.add_argument("--job-count", type=int, default=os.cpu_count())
     parsed_arguments = parser.parse_args()
     for problem_name in parsed_arguments.problems:

@@ -67,7 +67,8 @@ def get_wait_s(row: dict[str, Any], end_field: str) -> float:
 
 def print_commands(scenario: dict[str, Any], directory: Path, topology: Topology, rows: list[dict[str, Any]]) -> None:
     commands = read_commands(scenario, directory)
-    phase_count = 1 if scenario.get("finality") == "witness" else 2
+    can_endorse = scenario.get("ground", {}).get("wan", True) and scenario["center_count"] > 1
+    phase_count = 1 if can_endorse and scenario.get("finality", "witness") == "witness" else 2
     table = []
     for name, field, observer in [("Root proof", "root_final_s", "center"), ("On board", "accepted_s", "satellite")]:
         # A command that was cancelled in time is never accepted.

@@ -15,7 +15,7 @@ pub struct Arguments {
     #[arg(long, default_value_t = 240.0)]
     speed: f64,
     /// How entries become root-final: `two-phase` or `witness`, as for `cluster init`.
-    #[arg(long, value_name = "MODE", default_value_t)]
+    #[arg(long, value_name = "MODE", default_value_t = FinalityMode::FOR_NEW_FLEETS)]
     finality: FinalityMode,
     /// Carry the ground links in CCSDS TC and TM transfer frames.
     #[arg(long)]

@@ -41,7 +41,7 @@ enum Action {
         #[arg(long, conflicts_with = "cluster")]
         no_mirror: bool,
         /// How entries become root-final: `two-phase` or `witness`, as for `cluster init`.
-        #[arg(long, value_name = "MODE", default_value_t, conflicts_with = "cluster")]
+        #[arg(long, value_name = "MODE", default_value_t = orbital_protocol::FinalityMode::FOR_NEW_FLEETS, conflicts_with = "cluster")]
         finality: orbital_protocol::FinalityMode,
     },
 }

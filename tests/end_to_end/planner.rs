@@ -34,12 +34,12 @@ fn execute_command_over_passes_that_only_planner_has_booked() {
 
 #[test]
 fn recover_from_failed_station_and_prove_burn_in_demo() {
-    check_demo("", false);
+    check_demo("", true);
 }
 
 #[test]
-fn prove_burn_with_witness_votes_in_demo() {
-    check_demo(" --finality witness", true);
+fn prove_burn_in_two_phases_in_demo() {
+    check_demo(" --finality two-phase", false);
 }
 
 fn check_demo(options: &str, has_witness_votes: bool) {

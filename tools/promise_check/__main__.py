@@ -50,7 +50,7 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--start-unix-s", type=int, default=int(time.time()) + SETUP_DURATION_S)
     run.add_argument("--first-port", type=int, default=9000, help="the first of --satellite-count + 110 ports")
     run.add_argument("--satellite-count", type=int, default=31)
-    run.add_argument("--finality", default="two-phase", help="as for `orbital cluster init`")
+    run.add_argument("--finality", default="witness", help="as for `orbital cluster init`")
     run.add_argument("--speed", type=int, default=600, help="mission seconds per second of the schedule")
     run.add_argument("--time-scale", type=int, default=1, help="wall seconds per second of the schedule")
     run.add_argument("--rate", type=int, default=20_000, help="entries per second and center")

@@ -212,7 +212,8 @@ impl Scenario {
             None => Vec::new(),
         };
         let finality = file.finality.as_deref().map(str::parse).transpose();
-        let finality = finality.map_err(|error| ConfigError::from_reason(path, error))?.unwrap_or_default();
+        let finality =
+            finality.map_err(|error| ConfigError::from_reason(path, error))?.unwrap_or(FinalityMode::FOR_NEW_FLEETS);
         let ScenarioFile { seed, link, ground, faults, duration_s, .. } = file;
         Ok(Self {
             fleet,

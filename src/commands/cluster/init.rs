@@ -59,10 +59,10 @@ pub struct InitArguments {
     /// Let centers reach each other only through satellites.
     #[arg(long)]
     no_wan: bool,
-    /// How entries become root-final: `two-phase`, in two sweeps of two thirds of the satellites, or `witness`, in one.
-    /// Witness votes need a WAN and two centers, which endorse each other's checkpoints. Governance can switch later.
-    #[arg(long, value_name = "MODE", default_value_t)]
-    finality: FinalityMode,
+    /// How entries become root-final: `witness`, in one sweep of two thirds of the satellites, or `two-phase`, in two.
+    /// Governance can switch later [default: `witness` with a WAN and two centers, which endorse each other's checkpoints].
+    #[arg(long, value_name = "MODE")]
+    finality: Option<FinalityMode>,
     /// Start in an earlier format, to rehearse `governance draft enable-format`.
     #[arg(long, default_value_t = FleetFormat::NEWEST.into())]
     format: u8,
@@ -155,9 +155,9 @@ pub fn initialize_cluster(directory: &Path, arguments: InitArguments) -> anyhow:
         let create_rule = |apid| RoutineRule { apid, offset: 0, pattern: Vec::new() };
         options.spec.hazard_table.routine = arguments.routine_apid.into_iter().map(create_rule).collect();
     }
-    options.spec.finality = arguments.finality;
+    options.spec.finality = arguments.finality.unwrap_or(FinalityMode::FOR_NEW_FLEETS);
     options.spec.format = arguments.format.try_into()?;
-    if options.spec.get_finality() != arguments.finality {
+    if arguments.finality.is_some_and(|finality| finality != options.spec.get_finality()) {
         eprintln!("warning: witness votes need a WAN, two centers and format 4; this fleet runs in two phases");
     }
     if !arguments.dictionary.is_empty() {

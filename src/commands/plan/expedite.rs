@@ -104,7 +104,11 @@ fn read_offline_request(arguments: &Arguments) -> anyhow::Result<Request> {
     let center = arguments.client.resolve_center(&loader.get_context().names)?;
     let center = center.or(nodes.iter().copied().find(|node| node.is_center()));
     let command = WaitingCommand {
-        fleet: Fleet::from_nodes(&nodes, arguments.model.has_witness_votes(!arguments.no_wan), !arguments.no_wan),
+        fleet: Fleet::from_nodes(
+            &nodes,
+            arguments.model.has_witness_votes(&nodes, !arguments.no_wan),
+            !arguments.no_wan,
+        ),
         now: resolve_time(submit, loader.get_context(), plan.get_last_end().unwrap_or_default())?,
         center: center.context("no pass has a center; centers are the nodes from 1001")?,
         target: loader.get_context().names.parse_node(satellite).map_err(anyhow::Error::msg)?,

@@ -108,7 +108,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let options = OptimizeOptions {
         rules: arguments.rules.to_rules(),
         fixed: ContactPlan::new(fixed.iter().chain(listed.get_contacts()).copied()),
-        has_witness_votes: arguments.model.has_witness_votes(!arguments.no_wan),
+        has_witness_votes: arguments.model.has_witness_votes(&opportunities.collect_nodes(), !arguments.no_wan),
         miss_probability: arguments.model.miss_probability.unwrap_or(orbital_planner::DEFAULT_MISS_PROBABILITY),
         kept_duration: arguments.keep_s.map(Duration::from_secs),
         last_submit: arguments.last_submit_s,

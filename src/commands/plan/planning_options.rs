@@ -1,7 +1,8 @@
 //! The options that `optimize`, `baseline` and `expedite` share.
 
 use orbital_planner::BookingRules;
-use orbital_protocol::{FinalityMode, MissionTime};
+use orbital_protocol::{FinalityMode, MIN_ENDORSER_COUNT, MissionTime, NodeId};
+use std::collections::BTreeSet;
 
 #[derive(clap::Args)]
 pub struct RuleArguments {
@@ -39,15 +40,17 @@ pub struct ModelArguments {
     /// Has no effect. Scripts of earlier releases pass it.
     #[arg(long = "running-fleet", hide = true)]
     _running_fleet: bool,
-    /// Has no effect. Scripts of earlier releases pass it.
+    /// `off` means `--finality two-phase`. Scripts of earlier releases pass it.
     #[arg(long, hide = true)]
     fast_quorum: Option<String>,
 }
 
 impl ModelArguments {
-    /// A new fleet without a WAN has two phases.
-    pub fn has_witness_votes(&self, has_wan: bool) -> bool {
-        let default = (has_wan && !self.two_phases).then(FinalityMode::default);
+    /// A new fleet has two phases unless it has a WAN, and `nodes` has enough centers to endorse.
+    pub fn has_witness_votes(&self, nodes: &BTreeSet<NodeId>, has_wan: bool) -> bool {
+        let can_endorse = has_wan && nodes.iter().filter(|node| node.is_center()).count() >= MIN_ENDORSER_COUNT;
+        let has_two_phases = self.two_phases || self.fast_quorum.as_deref() == Some("off");
+        let default = (can_endorse && !has_two_phases).then_some(FinalityMode::FOR_NEW_FLEETS);
         self.witness_votes || self.finality.or(default).is_some_and(|mode| mode != FinalityMode::TwoPhase)
     }
 }

@@ -20,7 +20,7 @@ pub struct Arguments {
     #[arg(long, default_value_t = 1)]
     seed_count: u32,
     /// The finality mode of the seeds that have the default parameters: `two-phase` or `witness`.
-    #[arg(long, value_name = "MODE", default_value_t)]
+    #[arg(long, value_name = "MODE", default_value_t = FinalityMode::FOR_NEW_FLEETS)]
     finality: FinalityMode,
     /// The number of seeds that run at once [default: one per core].
     #[arg(long)]

@@ -58,8 +58,8 @@ pub enum FinalityMode {
     TwoPhase,
     /// A fast certificate from release 10e8ad4; otherwise it acts as `TwoPhase`. The quorum is not [`FastQuorum::Off`].
     Fast(FastQuorum),
-    /// A witness certificate, which halves the wait. It is off by default, because a forked center and one faulty proposer
-    /// can then leave entries contested for good. Enable it only if the wait matters more (`journal/bug-undecided-tail.md`).
+    /// A witness certificate, which halves the wait. Only fleets of release a96668e5 have it, since a forked center and one
+    /// faulty proposer can then leave entries contested for good (`journal/bug-undecided-tail.md`).
     Witness,
     /// A witness certificate, for the checkpoints that [`Registry::get_endorsers`] have endorsed. It needs format 4.
     Endorsed,
@@ -99,6 +99,8 @@ impl From<FastQuorum> for FinalityMode {
 }
 
 impl FinalityMode {
+    /// The mode of a new fleet that [can endorse](crate::FleetSpec::can_endorse). `default` is that of the first format.
+    pub const FOR_NEW_FLEETS: Self = Self::Endorsed;
     /// The other modes encode as their [`FastQuorum`].
     const WITNESS_TAG: u8 = 4;
     const ENDORSED_TAG: u8 = 5;

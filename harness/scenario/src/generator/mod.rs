@@ -108,7 +108,7 @@ pub fn generate_mission(options: &GeneratorOptions, mission: &MissionOptions) ->
         fleet,
         duration,
         seed: options.seed,
-        finality: Default::default(),
+        finality: orbital_protocol::FinalityMode::FOR_NEW_FLEETS,
         plan,
         actual,
         commands,

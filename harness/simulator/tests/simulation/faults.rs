@@ -211,7 +211,7 @@ fn keep_promises_with_faulty_endorsers_on_random_seeds() {
 
 #[test]
 fn keep_promises_in_default_mode_on_random_seeds() {
-    assert_seeds_pass_in_mode(24..40, FinalityMode::default());
+    assert_seeds_pass_in_mode(24..40, FinalityMode::TwoPhase);
 }
 
 #[test]
