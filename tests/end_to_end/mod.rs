@@ -4,6 +4,7 @@
 //! misses passes and takes longer, but gets the same result.
 
 mod arm_satellite;
+mod endorsers;
 mod external_ground;
 mod frames;
 mod mission_gate;
@@ -38,10 +39,17 @@ fn lock_machine() -> MutexGuard<'static, ()> {
 /// Every 200 s, each of 4 satellites has a pass of 150 s, over the two centers in turn. `commands` are (time in
 /// seconds, center, satellite), and `faults` is TOML.
 fn create_scenario(commands: &[(u64, u16, u16)], faults: &str) -> Scenario {
-    let passes = (0..PLAN_DURATION_S / 200).flat_map(|round| (1..=4).map(move |satellite| (round, satellite)));
+    create_fleet_scenario(FleetSize { satellite_count: 4, center_count: 2 }, commands, faults)
+}
+
+/// A pass starts every 50 s, so a round of a larger fleet takes longer.
+fn create_fleet_scenario(fleet: FleetSize, commands: &[(u64, u16, u16)], faults: &str) -> Scenario {
+    let (round_s, centers) = (50 * u64::from(fleet.satellite_count), Vec::from_iter(fleet.get_centers()));
+    let passes = (0..PLAN_DURATION_S / round_s)
+        .flat_map(|round| (1..=fleet.satellite_count).map(move |satellite| (round, satellite)));
     let plan = ContactPlan::new(passes.flat_map(|(round, satellite): (u64, u16)| {
-        let start = MissionTime::from_seconds(round * 200 + u64::from(satellite) * 50);
-        let nodes = [NodeId(satellite), CENTERS[(round as usize + usize::from(satellite)) % 2]];
+        let start = MissionTime::from_seconds(round * round_s + u64::from(satellite) * 50);
+        let nodes = [NodeId(satellite), centers[(round as usize + usize::from(satellite)) % centers.len()]];
         [(nodes[0], nodes[1]), (nodes[1], nodes[0])].map(|(sender, receiver)| Contact {
             start,
             end: start.add_ms(150_000),
@@ -56,7 +64,7 @@ fn create_scenario(commands: &[(u64, u16, u16)], faults: &str) -> Scenario {
             ScenarioCommand::new(submit_time, NodeId(center), NodeId(satellite), kind)
         });
     Scenario {
-        fleet: FleetSize { satellite_count: 4, center_count: 2 },
+        fleet,
         duration: MissionTime::from_seconds(PLAN_DURATION_S),
         seed: 1,
         finality: FinalityMode::Endorsed,

@@ -4,6 +4,7 @@
 //! [`GatewayStrategy`] alters the machine's input and output. The center's validator processes run honest software;
 //! the gateway signs whatever else the strategy needs with their keys.
 
+use crate::equivocation::Equivocation;
 use crate::proposer::{Delay, Flood, Hide, ProposingCenter};
 use orbital_command::courier::UploadError;
 use orbital_gateway::{GatewayEffects, GatewayMachine, GatewayNode, WanMessage};
@@ -16,7 +17,7 @@ use orbital_scenario::CenterStrategy;
 #[derive(Clone, Copy)]
 pub struct Collusion {
     pub strategy: CenterStrategy,
-    /// A strategy derives only the keys of its center's validators and of [`orbital_scenario::COLLUDING_OPERATOR`].
+    /// A strategy other than `equivocate` derives only the keys of its center's validators and of [`orbital_scenario::COLLUDING_OPERATOR`].
     pub fleet: Fleet,
 }
 
@@ -69,6 +70,7 @@ impl ColludingGateway {
         let strategy: Box<dyn GatewayStrategy> = match collusion.strategy {
             CenterStrategy::Flood => Box::new(ProposingCenter::new(now, &node, collusion.fleet, Flood::default())),
             CenterStrategy::Delay => Box::new(ProposingCenter::new(now, &node, collusion.fleet, Delay::default())),
+            CenterStrategy::Equivocate => Box::new(Equivocation::new(now, &node, collusion.fleet)),
             CenterStrategy::Hide | CenterStrategy::HideFork => {
                 let policy = Hide::new(now, node.get_relay().get_setup().node, collusion);
                 Box::new(ProposingCenter::new(now, &node, collusion.fleet, policy))

@@ -14,6 +14,7 @@
 mod adversary;
 mod archive;
 mod collusion;
+mod equivocation;
 mod forgery;
 mod gateway;
 mod machine;

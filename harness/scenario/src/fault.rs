@@ -103,6 +103,8 @@ pub enum CenterStrategy {
     Hide,
     /// As [`Self::Hide`], with receipts of a size that the public log has passed. They are fork evidence.
     HideFork,
+    /// Holds the keys of the sequencer and of every endorser but the first center, and shows the satellites rival branches.
+    Equivocate,
 }
 
 impl FaultKind {
