@@ -41,3 +41,13 @@ every final block of the base's chain. Expected to fail: `keep_every_checkpoint_
 `keep_every_block_that_can_be_final_after_discarding_uncertified_blocks`.
 
 **Cost.** No format changes. The discard reads every log for the satellites' versions.
+
+## A committee change at the base
+
+Eight of 5,300 fork seeds halted after a readmission. The five that were examined had a committee change in flight, mostly that of the endorsers, which is none any more. Three causes remained.
+
+| Cause | Fix |
+|---|---|
+| The base disabled witness votes, so a readmitted satellite did not account for its lost ones. It took one of them for proof of an old disk, and rejoined again | A base that changes the committee raises the witness mark too |
+| The adopted locks still bound in the next committee, where the rejoins become final | They end with their committee, as stored locks do |
+| A certified change had a rival in its view, whose lock refused every child | The draft adopts no lock then, since none can be root-final |

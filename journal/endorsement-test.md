@@ -59,3 +59,9 @@ On real processes, an endorser without a quorum gave the two-phase wait: 2,115 t
 
 The simulated equivocation only extends each satellite's tip, which appears to leave no root-final entry in a disputed tail, and no simulated satellite signs a false denial.
 So the safety of a ruling rests on the root's own tests and model check. `scenario run` checks B, but not A.
+
+## Fixes
+
+A slow endorser now [delays no anchor](endorsing-centers.md#when-the-anchor-enters-a-block) and is named without gaps, and a change of the endorsers [pauses nothing](endorsed-rulings.md#following-the-centers).
+The manual keeps replaced validators while a log is disputed, and the seeds' exemption asks the observer. The strategy `equivocate` reaches a ruling on real processes, on a checkpoint that can be root-final.
+The tester has not repeated the test on these changes.

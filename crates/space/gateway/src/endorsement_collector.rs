@@ -188,7 +188,9 @@ impl EndorsementCollector {
                     return;
                 }
                 let endorsement = request.aggregate_shares(context, endorsers);
-                if checkpoint.log.center == self.center {
+                // A center that is always an anchor behind stays absent, since no block takes such an endorsement.
+                let is_newest = collection.requests.back().is_some_and(|newest| *newest.get_checkpoint() == checkpoint);
+                if checkpoint.log.center == self.center && is_newest {
                     self.request_times.remove(&endorser.center);
                 }
                 if let Some(endorsement) = endorsement {

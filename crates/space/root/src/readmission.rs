@@ -159,7 +159,12 @@ pub fn plan_readmission(
     let base = list_leaves(&tree, &usable_blocks).max_by_key(get_preference).unwrap_or(certified);
     // The lost disks can hold witness votes for any of the candidates.
     let voted_blocks = Vec::from_iter(list_leaves(&tree, &candidates).filter_map(|block| tree.get_parent(&block.hash)));
-    let locked_anchors = merge_locked_anchors(context, &head.state, &witnessed_locks, &voted_blocks, reports);
+    let mut locked_anchors = merge_locked_anchors(context, &head.state, &witnessed_locks, &voted_blocks, reports);
+    // A certified committee change of the last view covers every root-final checkpoint: no descendant gets a witness vote, and no
+    // rival a quorum. A lock would refuse all its children, which can hold no claims.
+    if view == certified.view && tree.get_parent(&certified.hash).is_some_and(|block| block.changes_committee()) {
+        locked_anchors.clear();
+    }
     let confirmed_logs = (tree.get_parent(&certified.hash))
         .map_or(Vec::new(), |certified| list_confirmed_logs(context, &head.state, certified, &locked_anchors, reports));
     Ok(ReadmissionPlan {

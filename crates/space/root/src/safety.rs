@@ -195,9 +195,10 @@ impl VoteState {
         self.is_readmitted = true;
     }
 
-    /// Accounts for lost witness votes up to `last_vote`, for a satellite that resumes at `base`.
+    /// Accounts for lost witness votes up to `last_vote`, for a satellite that resumes at `base`. If that changes the
+    /// committee, its state does not show whether the voting one has witness votes.
     fn raise_witness_mark(&mut self, base: Parent<'_>, last_vote: BlockId) {
-        if base.state.registry.committee.has_witness_votes() {
+        if base.state.registry.committee.has_witness_votes() || base.changes_committee() {
             self.witness.last_vote = self.witness.last_vote.max(Some(last_vote));
         }
     }

@@ -145,3 +145,14 @@ fn keep_one_sweep_although_each_validator_of_an_endorser_misses_an_anchor_and_re
     let mut simulation = start_simulation(FinalityMode::Endorsed, &burn_hours, outages);
     assert_eq!(list_pass_minutes(&mut simulation, &burn_hours)[3], PASS_MINUTES[0]);
 }
+
+#[test]
+fn name_endorser_without_gaps_while_it_is_slower_than_the_next_anchor() {
+    let burn_hours = Vec::from_iter((0..12).map(|index| 1.0 + f64::from(index) / 60.0));
+    let mut simulation = start_simulation(FinalityMode::Endorsed, &burn_hours, Vec::new());
+    simulation.set_endorser_behavior(CENTERS[2], EndorserBehavior::Slow { delay_ms: 90_000 });
+    for step in 0..60 {
+        simulation.run_to_hour(1.01 + f64::from(step) / 360.0);
+        assert_eq!(simulation.list_absent_endorsers(CENTERS[0]), [CENTERS[2]], "step {step}");
+    }
+}

@@ -343,3 +343,10 @@ fn cancel_command_issued_after_the_start_that_found_a_lost_vote() {
 fn list_every_control_entry_of_a_destroyed_center_while_its_mirror_is_rebuilt() {
     assert_seeds_pass_in_mode([7001372], FinalityMode::TwoPhase);
 }
+
+/// In the first two, over a third of the satellites are wiped while the committee changes. In the third, a witnessed proof
+/// precedes the first final head, and in the fourth a fork orphans only an approval.
+#[test]
+fn keep_promises_on_fork_seeds_that_have_failed() {
+    assert_seeds_pass_in_mode([100_001_947, 100_005_182, 100_002_550, 100_002_564], FinalityMode::Endorsed);
+}

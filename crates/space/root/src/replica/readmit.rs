@@ -73,6 +73,9 @@ impl Replica {
 
     /// A later draft can name locks that the one which readmitted this satellite lacked, or confirm that none is missing.
     fn adopt_pending_locks(&mut self) {
+        // The next committee holds no locks, and a rejoin can become final only there.
+        let committee_epoch = self.get_epoch();
+        self.adopted_locks.retain(|lock| lock.get_block().committee_epoch == committee_epoch);
         let mut locks = self.list_readmitted_locks();
         locks.retain(|lock| !self.adopted_locks.contains(lock));
         let naming_operations = (self.list_readmitting_operations())

@@ -229,3 +229,38 @@ fn report_an_adopted_unknown_lock_after_refusing_a_resolution() {
         Some(vec![CheckpointLock::Unknown { block: dispute.get_id(), log: LOG }])
     );
 }
+
+#[test]
+fn ignore_an_own_lost_witness_vote_at_a_base_that_disables_witness_votes() {
+    let witnessed = build_anchor(&FORGE.get_genesis_block(), 1, "a");
+    let base = build_item(&witnessed, 1, sign_actions(vec![GovernanceAction::DisableWitnessVotes {}]));
+    let mut gateway = FORGE.start_node(get_log(1).center, StoredState::Lost);
+    deliver_blocks(&mut gateway, &[&witnessed, &base]);
+    deliver_certificate(&mut gateway, Phase::Prepare, &base);
+    let (mut replica, _) = start_readmitted(&[gateway.create_recovery_report()]);
+    deliver(&mut replica, FORGE.certify_view(2, QUORUM));
+    deliver(&mut replica, Message::Votes(FORGE.sign_votes(Phase::Witness, &witnessed, &[1])));
+    assert!(accepts_chain(&replica, &[&FORGE.build_block(&base, 2, Vec::new())]), "the satellite has rejoined again");
+}
+
+#[test]
+fn drop_the_adopted_locks_once_a_committee_change_is_final() {
+    let certified = build_anchor(&FORGE.get_genesis_block(), 2, "a");
+    let base = build_item(&certified, 2, sign_actions(vec![GovernanceAction::DisableWitnessVotes {}]));
+    let report = report_blocks(Phase::Prepare, &[&certified, &base]);
+    let (mut replica, _) = start_readmitted(&[RecoveryReport { locked_anchors: vec![certify_branch("bb")], ..report }]);
+    deliver(&mut replica, FORGE.certify_view(3, QUORUM));
+    deliver_certificate(&mut replica, Phase::Commit, &base);
+    let anchor = FORGE.create_anchor(get_log(1), 0, 8);
+    let child = FORGE.extend_parent(replica.get_tip(), replica.get_view(), vec![anchor]);
+    deliver(&mut replica, FORGE.sign_block(&child, None));
+    assert!(has_voted(&replica, Phase::Prepare, &child));
+}
+
+#[test]
+fn adopt_no_lock_beside_a_certified_committee_change() {
+    let base = build_item(&FORGE.get_genesis_block(), 1, create_committee_change());
+    let report = report_blocks(Phase::Prepare, &[&base]);
+    let (replica, _) = start_readmitted(&[RecoveryReport { locked_anchors: vec![certify_branch("a")], ..report }]);
+    assert!(accepts_chain(&replica, &[&FORGE.build_block(&base, 2, Vec::new())]));
+}
