@@ -14,9 +14,12 @@ use orbital_protocol::*;
 
 /// The gateways accept a proposal after this fraction of an interval, since their arrival times and heads differ.
 pub(super) const TOLERANCE_DIVISOR: u64 = 2;
-/// In a large fleet, the least interval is the time that the blocks in flight span, divided by this number. That bounds their
-/// count, and delays an item by at most this fraction of its wait (`journal/pass-bytes.md`).
-const LATENCY_DIVISOR: u64 = 32;
+/// In a large fleet, the least interval is the time that the blocks without a prepare certificate span, divided by this number. That
+/// bounds their count, and with it the pairings of a certificate, and delays an item by at most this fraction of a sweep
+/// (`journal/pass-bytes.md`).
+const SWEEP_DIVISOR: u64 = 16;
+/// Before the first certificate, that span is only a part of the sweep.
+const FIRST_SWEEP_DIVISOR: u64 = 8;
 /// Limits the delay of new items after an outage.
 const MAX_LATENCY_INTERVAL_MS: u64 = 10 * crate::MINUTE_MS;
 /// The blocks of late endorsements take at most the window divided by this number. Further endorsements wait for another item.
@@ -56,10 +59,16 @@ impl Replica {
 
     /// Returns the least time between two blocks of an honest proposer.
     pub(super) fn get_block_interval_ms(&self) -> u64 {
-        let ends =
-            self.list_paced_blocks().next().zip(self.list_paced_blocks().next_back()).filter(|_| self.is_fleet_large());
-        let span_ms = ends.map_or(0, |(first, last)| last.arrival.get_ms_since(first.arrival));
-        self.get_window_interval_ms().max((span_ms / LATENCY_DIVISOR).min(MAX_LATENCY_INTERVAL_MS))
+        let mut interval_ms = 0;
+        if self.is_fleet_large() {
+            let certified_height = self.get_certified(Phase::Prepare).height;
+            let mut blocks = self.list_paced_blocks().filter(|node| node.id.height > certified_height);
+            let ends = blocks.next().zip(blocks.next_back());
+            let span_ms = ends.map_or(0, |(first, last)| last.arrival.get_ms_since(first.arrival));
+            let is_first_sweep = self.get_justified_base().is_epoch_base();
+            interval_ms = span_ms / if is_first_sweep { FIRST_SWEEP_DIVISOR } else { SWEEP_DIVISOR };
+        }
+        self.get_window_interval_ms().max(interval_ms.min(MAX_LATENCY_INTERVAL_MS))
     }
 
     /// Returns the least time between two blocks at the current fill of the window. The slowdown keeps a long outage

@@ -124,6 +124,25 @@ fn send_each_vote_once_however_many_arrive_between_polls() {
 }
 
 #[test]
+fn space_blocks_of_large_fleet_by_span_of_uncertified_ones() {
+    let forge = Forge::new(&FleetSpec::new(65, 3));
+    let chain = forge.build_chain(&forge.get_genesis_block(), 0, 4);
+    let mut gateway = start_gateway(&forge, &[]);
+    let now = MissionTime(48 * MINUTE_MS);
+    for (block, index) in chain.iter().zip(0..) {
+        gateway.handle_message(MissionTime(index * 16 * MINUTE_MS), PEER, forge.sign_block(block, None));
+    }
+    gateway.submit_item(now, forge.create_anchor(get_log(1), 0, 8));
+    let find_interval_minutes = |gateway: &Replica| {
+        let build_proposal = |minutes| gateway.build_sequencer_proposal(now.add_ms(minutes * MINUTE_MS));
+        (0..10).find(|minutes| matches!(build_proposal(*minutes), Some(Proposal::Block(_))))
+    };
+    assert_eq!(find_interval_minutes(&gateway), Some(48 / 8));
+    gateway.handle_message(now, PEER, forge.create_certificate(Phase::Prepare, &chain[0], &Vec::from_iter(1..=44)));
+    assert_eq!(find_interval_minutes(&gateway), Some(32 / 16));
+}
+
+#[test]
 fn anchor_less_often_only_in_a_large_fleet_with_many_centers() {
     let get_interval_minutes = |(satellite_count, center_count)| {
         create_fleet_spec(satellite_count, center_count, &Default::default(), true).parameters.anchor_interval_ms
