@@ -43,6 +43,7 @@ were not measured with it.
 | | [wan-replication](wan-replication.md) | One validator at a time fetches over the WAN, with a window, and its peers copy from it |
 | | [mirror-lag](mirror-lag.md) | Each receipt is requested at once, and the next owners repeat only what is late |
 | | [mirrored-anchors](mirrored-anchors.md) | A share waits for the mirror; a start asks mirrors and gateways whether the disks are old |
+| | [timestamps](timestamps.md) | An outside authority dates root heads, and hashes alone connect an entry to the earliest |
 | | [telemetry-verification](telemetry-verification.md) | A capture is compared with every leaf of its period, source by source |
 | | [backup-and-audit](backup-and-audit.md) | A backup ends with its own audit, and no signature stays unchecked |
 | Root | [cumulative-votes](cumulative-votes.md) | A vote counts for its ancestors |

@@ -12,6 +12,7 @@ from .errors import (
     ProofError,
     ReplacedKeyError,
     SigningError,
+    UnprovenClaimError,
     UnreadableRangeError,
 )
 from .genesis import Genesis
@@ -39,6 +40,7 @@ __all__ = [
     "ReplacedKeyError",
     "SecretKey",
     "SigningError",
+    "UnprovenClaimError",
     "UnreadableRangeError",
     "VerifiedEntry",
     "Verifier",

@@ -1,10 +1,23 @@
 """The exceptions of the package."""
 
+from typing import Any
+
 from .entries import Position
 
 
 class ProofError(Exception):
     """A proof or an answer is malformed, or does not show what it claims."""
+
+
+class UnprovenClaimError(ProofError):
+    """A valid proof has a gap, differs from its capture, or lacks a timely timestamp. `result` has what it proves."""
+
+    def __init__(self, message: str, result: dict[str, Any]) -> None:
+        super().__init__(message, result)
+        self.result = result
+
+    def __str__(self) -> str:
+        return str(self.args[0])
 
 
 class ReplacedKeyError(ProofError):

@@ -33,5 +33,9 @@ class Genesis:
         return type(self), (self._document,)
 
     @classmethod
-    def read_file(cls, path: str | os.PathLike[str]) -> Self:
-        return cls(json.loads(Path(path).read_bytes()))
+    def read_file(cls, path: str | os.PathLike[str], *, fingerprint: str | None = None) -> Self:
+        """With `fingerprint`, the file may come from anyone: it raises ProofError for another fleet's."""
+        genesis = cls(json.loads(Path(path).read_bytes()))
+        if fingerprint is not None:
+            genesis._native.check_fingerprint(fingerprint)
+        return genesis

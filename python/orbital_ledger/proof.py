@@ -1,12 +1,15 @@
 """Verifies proofs from genesis, with the code of `orbital verify`."""
 
 import json
+import os
 from collections.abc import Iterator
+from datetime import timedelta
+from pathlib import Path
 from typing import Any, Self
 
 from . import _native
 from .entries import Position, VerifiedEntry
-from .errors import ProofError, ReplacedKeyError, require
+from .errors import ProofError, ReplacedKeyError, UnprovenClaimError, require
 from .genesis import Genesis
 
 # Decoding a few rows at a time keeps them out of the garbage collector's older generations.
@@ -47,6 +50,36 @@ class Verifier:
             stream_id=int(leaf["stream_id"], 16) if "stream_id" in leaf else None,
             is_witnessed=entry["is_witnessed"],
         )
+
+    def verify_file(
+        self,
+        path: str | os.PathLike[str],
+        *,
+        capture: str | os.PathLike[str] | None = None,
+        header_bytes: int = 0,
+        prefix_bytes: int = 0,
+        zero_fill: bool = False,
+        authority_ca: str | os.PathLike[str] | None = None,
+        max_delay: timedelta | None = None,
+    ) -> dict[str, Any]:
+        """Verify a proof of an entry, a history or telemetry, or an export, and return the JSON of `orbital verify`.
+
+        The arguments are that command's options. Where it exits with an error, this raises ProofError, and for a valid
+        proof its subclass UnprovenClaimError.
+        """
+        if max_delay is not None and (authority_ca is None or max_delay < timedelta()):
+            raise ValueError("max_delay needs authority_ca, and must not be negative")
+        result_json, failure = self._native.verify_file(
+            self.genesis._native,
+            os.fspath(path),
+            None if capture is None else (os.fspath(capture), header_bytes, prefix_bytes, zero_fill),
+            None if authority_ca is None else Path(authority_ca).read_bytes(),
+            None if max_delay is None else int(max_delay.total_seconds()),
+        )
+        result: dict[str, Any] = json.loads(result_json)
+        if failure is not None:
+            raise UnprovenClaimError(failure, result)
+        return result
 
     def verify_batch(
         self, batch_base64: str, filters: dict[str, Any] | None = None, *, is_descending: bool = False

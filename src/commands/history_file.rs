@@ -49,7 +49,7 @@ pub fn format_variant(variant: impl serde::Serialize) -> String {
     std::fmt::from_fn(|formatter| variant.serialize(formatter)).to_string()
 }
 
-fn format_summary(summary: &HistorySummary, context: &TextContext) -> String {
+pub fn format_summary(summary: &HistorySummary, context: &TextContext) -> String {
     let utc = context.utc;
     let HistorySummary { satellite, from, to, is_complete, gaps, commands, content_hash } = summary;
     let from = utc.format_time(*from);

@@ -18,6 +18,7 @@ mod console;
 mod demo;
 #[cfg(feature = "harness")]
 mod emulator;
+mod export;
 mod gateway;
 mod get;
 mod governance;
@@ -33,6 +34,7 @@ mod serve;
 mod store;
 mod submit;
 mod telemetry;
+mod timestamp;
 mod token;
 mod validator;
 mod verify;
@@ -72,6 +74,8 @@ pub enum Command {
     Campaign(campaign::Arguments),
     Console(console::Arguments),
     Verify(verify::Arguments),
+    Export(export::Arguments),
+    Timestamp(timestamp::Arguments),
     Checkpoint(checkpoint::Arguments),
     Governance(governance::Arguments),
     Relog(relog::Arguments),
@@ -116,6 +120,8 @@ impl Command {
             Self::Campaign(arguments) => campaign::run_command(arguments),
             Self::Console(arguments) => console::run_command(arguments),
             Self::Verify(arguments) => verify::run_command(arguments),
+            Self::Export(arguments) => export::run_command(arguments),
+            Self::Timestamp(arguments) => timestamp::run_command(arguments),
             Self::Checkpoint(arguments) => checkpoint::run_command(arguments),
             Self::Governance(arguments) => governance::run_command(arguments),
             Self::Relog(arguments) => relog::run_command(arguments),

@@ -48,7 +48,9 @@ fn prove_commands_of_two_centers_online_and_from_stores() {
 
     let run_offline = |arguments: &str| cluster.run_orbital(&format!("{arguments} {GENESIS} --json"));
     let read_summary = |arguments: &str| serde_json::from_str::<Value>(&get_stdout(run_offline(arguments))).unwrap();
-    assert_eq!(read_summary("verify online.json"), summary);
+    let mut verified = read_summary("verify online.json");
+    verified.as_object_mut().unwrap().remove("genesis_fingerprint").unwrap();
+    assert_eq!(verified, summary);
     assert!(get_error(run_offline("verify future.json")).contains("is valid, but"));
     let text = std::fs::read_to_string(cluster.directory.path().join("online.json")).unwrap();
     cluster.write_file("edited.json", text.replace("operator-2", "operator-3"));

@@ -50,7 +50,9 @@ fn compare_capture_with_two_centers_online_and_offline() {
 
     let validators = Vec::from_iter((1..=7).map(|number| format!("validator-1001-{number}")));
     get_stdout(cluster.run_orbital("cluster down"));
-    assert_eq!(parse_output(verify_offline("closed.proof --capture edited.tlm --json")), (false, report));
+    let (is_success, mut verified) = parse_output(verify_offline("closed.proof --capture edited.tlm --json"));
+    verified.as_object_mut().unwrap().remove("genesis_fingerprint").unwrap();
+    assert_eq!((is_success, verified), (false, report));
     assert!(get_stdout(verify_offline("closed.proof --capture whole.tlm")).starts_with("match\n"));
     let text = String::from_utf8(verify_offline("closed.proof --capture edited.tlm").stdout).unwrap();
     for expected in

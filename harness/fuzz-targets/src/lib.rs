@@ -32,6 +32,8 @@ pub const TARGETS: &[Target] = &[
     define_target("proof-json", |bytes| check_proof(EntryProof::from_json(&String::from_utf8_lossy(bytes)).ok())),
     define_target("history-json", check_history),
     define_target("telemetry-proof", check_telemetry_proof),
+    define_target("timestamp-token", check_timestamp_token),
+    define_target("timestamp-file", check_timestamp_file),
     define_target("genesis", |bytes| {
         drop(Genesis::from_json(&String::from_utf8_lossy(bytes), &*SAMPLES.fleet.context.scheme))
     }),
@@ -135,6 +137,24 @@ fn check_history(bytes: &[u8]) {
     let Ok(history) = orbital_history::HistoryProof::from_json(&String::from_utf8_lossy(bytes)) else { return };
     let is_accepted = history.verify(&SAMPLES.fleet.genesis, &SAMPLES.fleet.create_verifier()).is_ok();
     assert!(!is_accepted || history == SAMPLES.create_history(), "a forged history verifies");
+}
+
+fn check_timestamp_token(bytes: &[u8]) {
+    use orbital_evidence::{Authorities, Token, TokenRequest};
+    drop(Authorities::parse_certificates(bytes));
+    let authorities = Authorities::parse_certificates(samples::AUTHORITY_CA).expect("the certificate is valid");
+    let request = TokenRequest::new(Hash([1; 32]), [0; 16]);
+    assert!(request.accept_response(bytes, &authorities).is_err(), "a forged response is accepted");
+    if let Some(token) = Token::parse_token(bytes).ok().filter(|token| token.verify_signature(&authorities).is_ok()) {
+        let original = Token::parse_token(samples::TIMESTAMP_TOKEN).expect("the token is valid");
+        assert_eq!((token.digest, token.time), (original.digest, original.time), "a forged token verifies");
+    }
+}
+
+fn check_timestamp_file(bytes: &[u8]) {
+    if let Ok(file) = orbital_evidence::TimestampFile::from_json(&String::from_utf8_lossy(bytes)) {
+        drop(file.find_stated_times(&[]));
+    }
 }
 
 fn check_telemetry_proof(bytes: &[u8]) {

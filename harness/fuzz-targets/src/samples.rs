@@ -10,6 +10,9 @@ use std::sync::{Arc, LazyLock};
 
 const LOG: LogId = TestFleet::LOG;
 pub(crate) const LOGGED_DIGEST: Hash = Hash([0; 32]);
+/// Of `openssl ts`, over 32 zero bytes.
+pub(crate) const TIMESTAMP_TOKEN: &[u8] = include_bytes!("../samples/token.der");
+pub(crate) const AUTHORITY_CA: &[u8] = include_bytes!("../samples/authority-ca.der");
 const PLAN_TEXT: &str = "@ +5\na contact +0 +480 1001 1 2000\na contact +0 +480 1 1001 2000\n";
 const HDTN_TEXT: &str = r#"{"contacts":[{"source":1,"dest":2,"startTime":0,"endTime":9,"rateBitsPerSec":8}]}"#;
 const YAMCS_TEXT: &str = r#"{"commands":[{"id":"1-a-0","commandName":"/a/b","generationTime":"2031-05-04T12:00:00Z","attr":[
@@ -70,6 +73,8 @@ impl Samples {
             vec![0; 64],
             PLAN_TEXT.into(),
             HDTN_TEXT.into(),
+            TIMESTAMP_TOKEN.into(),
+            self.create_timestamp_file().to_json().into(),
             YAMCS_TEXT.into(),
             create_plan().encode(),
             codec::encode(&self.cancellation),
@@ -94,6 +99,21 @@ impl Samples {
         seeds.extend(self.gateway_inputs.iter().map(codec::encode));
         seeds.extend(self.record_root_messages().iter().map(codec::encode));
         seeds
+    }
+
+    /// Its token names the head, which invalidates only the signature.
+    fn create_timestamp_file(&self) -> orbital_evidence::TimestampFile {
+        let header = self.head.head.header.clone();
+        let mut token = TIMESTAMP_TOKEN.to_vec();
+        let offset = token.windows(32).position(|bytes| bytes == [0; 32]).expect("the token has its digest");
+        token[offset..][..32].copy_from_slice(&header.compute_id().hash.0);
+        let head = orbital_evidence::StampedHead::new(header, token, self.head.prove_record(LOG));
+        let mut file = orbital_evidence::TimestampFile::new(Vec::new());
+        let Verdict::GroundFinal { extension, .. } = &self.proofs[1].verdict else {
+            unreachable!("it is not anchored")
+        };
+        file.add_link(&head, self.proofs[1].get_checkpoint(), Some(extension.clone()));
+        file
     }
 
     /// Returns the proof of a period after the two filler leaves of `batch_proof`.

@@ -130,7 +130,7 @@ pub async fn print_history(
     Ok(())
 }
 
-fn warn_of_unread_logs(unread_logs: &[UnreadLog]) {
+pub fn warn_of_unread_logs(unread_logs: &[UnreadLog]) {
     for UnreadLog { log, reason, .. } in unread_logs {
         eprintln!("warning: entries of {log} may be missing: {reason}");
     }

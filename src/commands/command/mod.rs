@@ -16,6 +16,8 @@ pub use report::OrderFormat;
 pub use status::POLL_INTERVAL;
 pub use view::CommandView;
 
+pub use history::warn_of_unread_logs;
+
 use super::client_session::ClientArguments;
 use super::input::parse_hash;
 use issue::{IssueArguments, approve_command, issue_command};

@@ -3,7 +3,8 @@
 mod report;
 mod verify;
 
-pub use verify::TelemetryResult;
+pub use report::format_result;
+pub use verify::hash_capture;
 
 use super::capture::{LayoutArguments, describe_capture_error, open_capture, warn_of_truncation};
 use orbital_protocol::ccsds::{CaptureError, CaptureLayout, CaptureSummary};

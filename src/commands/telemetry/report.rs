@@ -2,12 +2,22 @@
 
 use crate::commands::history_file::format_variant;
 use orbital_config::UtcScale;
-use orbital_telemetry::{CaptureReport, MissingRange, PacketRange, PeriodGap, PeriodSummary, SourceCount};
+use orbital_telemetry::{
+    CaptureReport, MissingRange, PacketRange, PeriodGap, PeriodSummary, SourceCount, TelemetryResult,
+};
 
 /// Of each list. JSON has more.
 const MAX_PRINTED_FINDING_COUNT: usize = 50;
 
-pub fn format_period(period: &PeriodSummary, utc: UtcScale) -> String {
+pub fn format_result(TelemetryResult { period, capture }: &TelemetryResult, utc: UtcScale) -> String {
+    let period_text = format_period(period, utc);
+    match capture {
+        Some(capture) => format_report(&capture.report, capture.truncated_bytes, &period_text, utc),
+        None => format!("{}\n  packets    none compared; pass --capture FILE\n{period_text}", period.status),
+    }
+}
+
+fn format_period(period: &PeriodSummary, utc: UtcScale) -> String {
     let PeriodSummary { status, satellite, digest_count, .. } = period;
     let [from, to] = [period.from_ms, period.to_ms].map(|time| utc.format_time(time));
     let mut lines = vec![
@@ -23,7 +33,7 @@ pub fn format_period(period: &PeriodSummary, utc: UtcScale) -> String {
     lines.join("\n")
 }
 
-pub fn format_report(report: &CaptureReport, truncated_bytes: u64, period_text: &str, utc: UtcScale) -> String {
+fn format_report(report: &CaptureReport, truncated_bytes: u64, period_text: &str, utc: UtcScale) -> String {
     let CaptureReport { packet_count, matching_count, altered_count, reordered_count, .. } = report;
     let (added_count, missing_count) = (report.unlogged_count - altered_count, report.missing_count - altered_count);
     let mut lines = vec![

@@ -1,20 +1,17 @@
-//! `orbital telemetry verify`, and the same comparison against a proof file.
+//! `orbital telemetry verify`
 
-use super::report::{format_period, format_report};
+use super::report::format_result;
 use crate::commands::capture::{LayoutArguments, describe_capture_error, open_capture};
 use crate::commands::client_session::{ClientArguments, ClientSession};
 use crate::commands::input::parse_satellite;
 use crate::commands::progress::{create_progress_bar, start_spinner};
 use anyhow::{Context, ensure};
 use orbital_client::PeriodPlan;
-use orbital_config::UtcScale;
 use orbital_orders::{TimeArgument, parse_time};
-use orbital_protocol::{NodeId, RootVerifier};
+use orbital_protocol::NodeId;
 use orbital_storage::durable_file::replace_file_with;
 use orbital_telemetry::*;
-use serde::Serialize;
-use std::fs::File;
-use std::io::{self, BufReader, BufWriter, Seek};
+use std::io::{self, BufWriter, Seek};
 use std::path::{Path, PathBuf};
 
 const TEMPORARY_FILE_ERROR: &str = "cannot use a temporary file; TMPDIR selects its directory";
@@ -40,98 +37,17 @@ pub struct Arguments {
     client: ClientArguments,
 }
 
-/// What both subcommands print.
-#[derive(Serialize)]
-pub struct TelemetryResult {
-    #[serde(flatten)]
-    pub period: PeriodSummary,
-    #[serde(flatten)]
-    capture: Option<CaptureResult>,
-}
-
-#[derive(Serialize)]
-struct CaptureResult {
-    #[serde(flatten)]
-    report: CaptureReport,
-    /// The size of a cut-off last packet, which no digest covers.
-    truncated_bytes: u64,
-}
-
-struct ReadCapture {
-    comparison: CaptureComparison,
-    truncated_bytes: u64,
-}
-
-impl ReadCapture {
-    fn from_file(path: &Path, layout: &LayoutArguments) -> anyhow::Result<Self> {
-        let describe_error = |error| describe_capture_error(path, error);
-        let mut reader = open_capture(path, layout.create_layout()).map_err(describe_error)?;
-        let size = path.metadata().map_or(0, |metadata| metadata.len());
-        let progress = create_progress_bar(size, "reading the capture {bar:40} {bytes}/{total_bytes}, {eta} left");
-        let mut comparison = CaptureComparison::default();
-        let mut unreported_bytes = 0;
-        while let Some(packet) = reader.read_packet().map_err(describe_error)? {
-            comparison.add_packet(packet).context(TEMPORARY_FILE_ERROR)?;
-            unreported_bytes += packet.get_bytes().len() as u64;
-            if unreported_bytes >= 1 << 16 {
-                progress.inc(std::mem::take(&mut unreported_bytes));
-            }
-        }
-        progress.finish_and_clear();
-        Ok(Self { comparison, truncated_bytes: reader.read_summary().map_err(describe_error)?.truncated_bytes })
-    }
-
-    fn compare_packets(self) -> anyhow::Result<CaptureResult> {
-        let _spinner = start_spinner("comparing".to_owned());
-        let mut report = self.comparison.create_report().context(TEMPORARY_FILE_ERROR)?;
-        report.is_match &= self.truncated_bytes == 0;
-        Ok(CaptureResult { report, truncated_bytes: self.truncated_bytes })
-    }
-}
-
-impl TelemetryResult {
-    /// Verifies the proof at `path`, and compares `capture` with it.
-    pub fn from_proof_file(
-        path: &Path,
-        verifier: &RootVerifier,
-        capture: Option<&Path>,
-        layout: &LayoutArguments,
-    ) -> anyhow::Result<Self> {
-        let mut capture = capture.map(|capture| ReadCapture::from_file(capture, layout)).transpose()?;
-        let file = File::open(path)?;
-        let template = "verifying the proof {bar:40} {bytes}/{total_bytes}, {eta} left";
-        let progress = create_progress_bar(file.metadata()?.len(), template);
-        let add_digest = |digest| capture.as_mut().map_or(Ok(()), |capture| capture.comparison.add_digest(digest));
-        let period = match verify_proof_file(BufReader::new(progress.wrap_read(file)), verifier, add_digest) {
-            Err(PeriodError::Io(error)) => Err(error).context("cannot read the proof, or use a file in TMPDIR"),
-            result => result.with_context(|| format!("{} is not a valid proof", path.display())),
-        };
-        progress.finish_and_clear();
-        Ok(Self { period: period?, capture: capture.map(ReadCapture::compare_packets).transpose()? })
-    }
-
-    pub fn format_text(&self, utc: UtcScale) -> String {
-        let period = format_period(&self.period, utc);
-        match &self.capture {
-            Some(capture) => format_report(&capture.report, capture.truncated_bytes, &period, utc),
-            None => format!("{}\n{period}\nNo capture was compared; pass --capture FILE.", self.period.status),
-        }
-    }
-
-    pub fn check_match(&self) -> anyhow::Result<()> {
-        let Some(CaptureResult { report, truncated_bytes }) = &self.capture else { return Ok(()) };
-        let CaptureReport { unlogged_count, missing_count, reordered_count, .. } = report;
-        ensure!(
-            report.is_match,
-            "the capture does not match the logs (unlogged_count {unlogged_count}, missing_count {missing_count}, \
-             reordered_count {reordered_count}, truncated_bytes {truncated_bytes})"
-        );
-        Ok(())
-    }
+pub fn hash_capture(path: &Path, layout: &LayoutArguments) -> anyhow::Result<HashedCapture> {
+    let size = path.metadata().map_or(0, |metadata| metadata.len());
+    let progress = create_progress_bar(size, "reading the capture {bar:40} {bytes}/{total_bytes}, {eta} left");
+    let result = open_capture(path, layout.create_layout())
+        .and_then(|reader| HashedCapture::read_capture(reader, |size| progress.inc(size)));
+    progress.finish_and_clear();
+    result.map_err(|error| describe_capture_error(path, error))
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let capture = ReadCapture::from_file(&arguments.file, &arguments.layout)?;
+    let capture = hash_capture(&arguments.file, &arguments.layout)?;
     if let Some(proof) = arguments.proof.as_deref().and_then(|path| path.canonicalize().ok()) {
         ensure!(arguments.file.canonicalize().ok() != Some(proof), "--proof names the capture, which it would replace");
     }
@@ -144,7 +60,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         let plan = session.client.plan_period(arguments.satellite, from..=to).await?;
         drop(spinner);
         let period = read_period(session, plan, &mut capture.comparison, arguments.proof.as_deref()).await?;
-        let mut result = TelemetryResult { period, capture: Some(capture.compare_packets()?) };
+        let spinner = start_spinner("comparing".to_owned());
+        let mut result = TelemetryResult { period, capture: Some(capture.compare_packets().context(TEMPORARY_FILE_ERROR)?) };
+        drop(spinner);
         // A quorum has confirmed the end of each open log, which only a reader of the proof cannot see.
         for PeriodGap { log, .. } in std::mem::take(&mut result.period.gaps).iter().filter(|_| arguments.proof.is_some()) {
             eprintln!(
@@ -153,8 +71,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
                 log.center
             );
         }
-        session.print_result(&result, result.format_text(utc))?;
-        result.check_match().inspect_err(|_| warn_of_orphaned_entries(session, &result.period))
+        session.print_result(&result, format_result(&result, utc))?;
+        Ok(result.check_match().inspect_err(|_| warn_of_orphaned_entries(session, &result.period))?)
     })
 }
 

@@ -39,10 +39,14 @@ impl Client {
         if prefix.log != tree.log || prefix.size >= tree.size {
             return Ok(prefix == tree);
         }
-        let fetch_proof = |channel: Arc<Channel>| async move { fetch_prefix_proof(&channel, prefix.size, &tree).await };
+        Ok(self.prove_prefix(prefix.size, tree).await?.1 == prefix.root)
+    }
+
+    /// Returns the verified split of `tree` at the smaller `prefix_size`, and the root of that prefix.
+    pub async fn prove_prefix(&self, prefix_size: u64, tree: Checkpoint) -> Result<(PrefixProof, Hash), ClientError> {
+        let fetch_proof = |channel: Arc<Channel>| async move { fetch_prefix_proof(&channel, prefix_size, &tree).await };
         let query = Query { asks_all: true, ..Query::new(tree.log, Agreement::One) };
-        let (_, prefix_root) = self.query_with_mirrors(query, fetch_proof, || true).await?.swap_remove(0);
-        Ok(prefix_root == prefix.root)
+        Ok(self.query_with_mirrors(query, fetch_proof, || true).await?.swap_remove(0))
     }
 
     /// Verifies a tree of `log` that arrived on `channel`. It sends a request only if the session and the

@@ -35,6 +35,12 @@ impl Session {
         root.witnessed_anchors.get_log_state(&root.head, log)
     }
 
+    /// Returns the largest root-final anchor of `log`, under the final head or a witnessed header.
+    pub fn get_newest_anchor(&self, log: LogId) -> Option<RootAnchor> {
+        let root = self.0.trust.root.read();
+        root.witnessed_anchors.get_newest_anchor(&root.head, log)
+    }
+
     /// Returns the number of entries of `log` that are known to be root-final.
     pub fn get_root_final_size(&self, log: LogId) -> u64 {
         let root = self.0.trust.root.read();

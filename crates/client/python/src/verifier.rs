@@ -1,9 +1,12 @@
 //! Verifies proofs from genesis.
 
 use crate::{batch::Batch, create_value_error, format_json, parse_json};
+use orbital_evidence::{Authorities, VerifyOptions, check_fingerprint, verify_path};
+use orbital_protocol::ccsds::{CaptureLayout, CaptureReader};
 use orbital_protocol::{CryptoContext, EntryProof, KeyStatus, Leaf, RootVerifier, StandardScheme, codec};
+use orbital_telemetry::HashedCapture;
 use pyo3::prelude::*;
-use std::sync::Arc;
+use std::{fs::File, io::BufReader, path::PathBuf, sync::Arc, time::Duration};
 
 pyo3::import_exception!(orbital_ledger.errors, ProofError);
 
@@ -30,6 +33,12 @@ impl Genesis {
         &self.context.genesis_hash.0
     }
 
+    fn check_fingerprint(&self, fingerprint: &str) -> PyResult<()> {
+        let expected =
+            fingerprint.parse().map_err(|_| create_value_error("fingerprint must be 64 hexadecimal digits"))?;
+        check_fingerprint(&self.genesis, expected).map_err(create_proof_error)
+    }
+
     fn get_start_unix_ms(&self) -> u64 {
         self.genesis.mission_start_unix_ms
     }
@@ -53,6 +62,38 @@ impl Verifier {
     fn verify_proof(&self, python: Python<'_>, proof_json: &str) -> PyResult<(String, String)> {
         let entry = python.detach(|| EntryProof::from_json(proof_json)?.verify(&self.0)).map_err(create_proof_error)?;
         Ok((format_json(&entry), entry.leaf.compute_hash().to_string()))
+    }
+
+    /// Returns what `orbital verify --json` prints, and why it would then exit with an error. `capture` has its layout.
+    fn verify_file(
+        &self,
+        python: Python<'_>,
+        genesis: &Genesis,
+        path: PathBuf,
+        capture: Option<(PathBuf, u32, u16, bool)>,
+        authority_certificates: Option<&[u8]>,
+        max_delay_s: Option<u64>,
+    ) -> PyResult<(String, Option<String>)> {
+        let authorities =
+            authority_certificates.map(Authorities::parse_certificates).transpose().map_err(create_value_error)?;
+        let hash_capture = |(path, header_bytes, prefix_bytes, has_zero_fill): (PathBuf, _, _, _)| {
+            let layout = CaptureLayout { header_bytes, prefix_bytes, has_zero_fill, allows_any_truncation: false };
+            let reader = CaptureReader::new(BufReader::with_capacity(1 << 18, File::open(path)?), layout);
+            reader.and_then(|reader| HashedCapture::read_capture(reader, |_| {})).map_err(create_value_error)
+        };
+        python.detach(|| {
+            let options = VerifyOptions {
+                capture: capture.map(hash_capture).transpose()?,
+                authorities: authorities.as_ref(),
+                max_delay: max_delay_s.map(Duration::from_secs),
+                report_progress: None,
+            };
+            let format_error = |error: anyhow::Error| format!("{error:#}");
+            let result = verify_path(&path, &genesis.genesis, &self.0, options);
+            let verification = result.map_err(|error| create_proof_error(format_error(error)))?;
+            let value = orbital_config::UtcScale::from_genesis(&genesis.genesis).to_json(&verification);
+            Ok((format_json(&value.map_err(create_value_error)?), verification.check_claims().err().map(format_error)))
+        })
     }
 
     fn verify_batch(&self, python: Python<'_>, batch_base64: &str, filter_json: &str) -> PyResult<Batch> {

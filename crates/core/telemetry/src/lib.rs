@@ -7,6 +7,7 @@
 mod comparison;
 mod disk_array;
 mod proof_file;
+mod result;
 mod sorter;
 mod verifier;
 
@@ -14,6 +15,7 @@ pub use comparison::{
     CaptureComparison, CaptureReport, MAX_FINDING_COUNT, MissingRange, ORDER_TOLERANCE_MS, PacketFault, PacketRange,
 };
 pub use proof_file::{PROOF_MAGIC, PeriodHeader, ProofRecord, ProofWriter, verify_proof_file};
+pub use result::{CaptureMismatch, CaptureResult, HashedCapture, TelemetryResult};
 pub use verifier::{
     LogSection, LoggedDigest, PeriodError, PeriodGap, PeriodSummary, PeriodVerifier, SourceCount, is_log_superseded,
 };
