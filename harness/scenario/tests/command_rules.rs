@@ -38,13 +38,18 @@ struct History {
 
 impl History {
     fn new(execute_hours: Option<f64>, faults: Vec<Fault>) -> Self {
+        let burn = ScenarioCommand::new(MissionTime::ZERO, LOG.center, TARGET, CommandKind::Burn);
+        Self::from_commands(vec![ScenarioCommand { execute_time: execute_hours.map(convert_hours), ..burn }], faults)
+    }
+
+    /// Logs only the first of `commands`.
+    fn from_commands(commands: Vec<ScenarioCommand>, faults: Vec<Fault>) -> Self {
         let size = FleetSize { satellite_count: 4, center_count: 1 };
         let directions = size.get_satellites().flat_map(|node| [(node, LOG.center), (LOG.center, node)]);
         let plan = ContactPlan::new(directions.flat_map(|(sender, receiver)| {
             let starts = (0..HOUR_COUNT).map(|hour| convert_hours(hour as f64));
             starts.map(move |start| Contact { start, end: start.add_ms(300_000), sender, receiver, bytes_per_s: 2000 })
         }));
-        let burn = ScenarioCommand::new(MissionTime::ZERO, LOG.center, TARGET, CommandKind::Burn);
         let scenario = Scenario {
             fleet: size,
             duration: convert_hours(HOUR_COUNT as f64),
@@ -52,7 +57,7 @@ impl History {
             finality: FinalityMode::Witness,
             actual: plan.clone(),
             plan,
-            commands: vec![ScenarioCommand { execute_time: execute_hours.map(convert_hours), ..burn }],
+            commands,
             link: LinkConditions::default(),
             ground: GroundNetwork::default(),
             planner: None,
@@ -406,6 +411,34 @@ fn excuse_miss_only_if_the_command_could_not_have_run() {
     assert!(!is_excused(5.0, 9.5), "a pass has confirmed the clock");
     assert!(is_excused(5.0, 10.3), "no pass has followed a long outage");
     assert!(is_excused(10.4, 10.6), "the target was off");
+}
+
+/// Returns when an untimed command could have started that is accepted at 10.3 h, after a restart at 10.2 h. An
+/// untimed command from 1 h is on board, with a predecessor that is due at `predecessor_hours`.
+fn find_start_after_restart(predecessor_hours: f64) -> Option<MissionTime> {
+    let create_command = |hours| ScenarioCommand::new(convert_hours(hours), LOG.center, TARGET, CommandKind::Routine);
+    let commands = vec![
+        ScenarioCommand { execute_time: Some(convert_hours(predecessor_hours)), ..create_command(0.0) },
+        ScenarioCommand { predecessor: Some(0), ..create_command(1.0) },
+        create_command(10.25),
+    ];
+    let mut history = History::from_commands(commands.clone(), Vec::new());
+    for (index, acceptance_hours) in [2.0, 2.0, 10.3].into_iter().enumerate() {
+        history.order =
+            CommandOrder { nonce: [index as u8; 16], execute_at: commands[index].execute_time, ..history.order };
+        let entry = Entry::Command(Box::new(history.fleet.sign_command(history.order.clone(), &OPERATORS)));
+        let leaf = Leaf { sequence: index as u64, ..TestFleet::create_leaf(commands[index].submit_time, entry) };
+        history.observer.observe_receipt(leaf.time, Subject::Command(index), LOG, index as u64, &leaf);
+        history.sign_outcome(acceptance_hours, Accepted);
+    }
+    history.observer.observe_start(convert_hours(10.2), TARGET);
+    history.observer.find_missed_start(2, convert_hours(10.9))
+}
+
+#[test]
+fn excuse_wait_of_new_command_only_behind_one_that_fell_due_before_the_start() {
+    assert_eq!(find_start_after_restart(10.19), None);
+    assert_eq!(find_start_after_restart(20.0), Some(convert_hours(10.3)));
 }
 
 #[test]

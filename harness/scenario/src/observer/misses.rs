@@ -17,6 +17,10 @@ const MAX_FREEZE_MS: i64 = 30 * 86_400_000;
 /// A start or refusal is prompt if it follows the first opportunity by at most this much.
 const MAX_START_DELAY_MS: u64 = 60_000;
 
+fn get_due_time(command: &ScenarioCommand) -> MissionTime {
+    command.execute_time.unwrap_or(command.submit_time)
+}
+
 impl Observer {
     /// Returns the first decision about the command with `index` that no fault explains.
     pub(super) fn find_unexplained_decision(&self, index: usize) -> Option<(MissionTime, String)> {
@@ -188,15 +192,6 @@ impl Observer {
         let satellite = command.satellite;
         let boot_time = self.find_boot_time(satellite, time);
         let conditions = self.list_conditions(MissionTime(time.0.saturating_sub(self.get_startup_ms())), time);
-        let is_overdue = |command: &ScenarioCommand| command.execute_time.unwrap_or(command.submit_time) < boot_time;
-        // A new untimed command waits with an overdue one of its operator, so that it cannot overtake it.
-        let follows_overdue_command = || {
-            let mut others = self.scenario.commands.iter().enumerate();
-            command.execute_time.is_none()
-                && others.any(|(index, other)| {
-                    other.satellite == satellite && is_overdue(other) && self.is_on_board(index, time)
-                })
-        };
         let is_confirmed_since = |start: MissionTime| {
             let mut decisions = record.confirmations.iter().flat_map(|id| &self.orders[id].decisions);
             decisions
@@ -204,15 +199,33 @@ impl Observer {
         };
         conditions.iter().all(|conditions| conditions.is_node_online(satellite))
             && (self.has_caught_up(index, record, boot_time, time)
-                || (!is_overdue(command)
+                || (get_due_time(command) >= boot_time
                     && self.has_plausible_clock(satellite, boot_time)
-                    && !follows_overdue_command()))
+                    && !self.follows_overdue_command(command, boot_time, time)))
             && (self.find_old_disk_start(satellite, time))
                 .map(|start| self.find_last_unconfirmed_start(satellite, start, time))
                 .is_none_or(|start| start < self.find_creation_time(index, record) || is_confirmed_since(start))
             && self.do_peers_agree_on_time(satellite, time)
             && !(self.may_suspect_freeze(satellite, boot_time, time)
                 && self.is_late_by_own_clock(record, satellite, time))
+    }
+
+    /// Tests whether `command` is untimed, and must not overtake one that fell due before `boot_time` and still waits for
+    /// the peers at `time`. All commands of a scenario have the same operator.
+    fn follows_overdue_command(&self, command: &ScenarioCommand, boot_time: MissionTime, time: MissionTime) -> bool {
+        let commands = &self.scenario.commands;
+        let awaits_peers = |index: usize| {
+            // A command is due only once each predecessor on board is due.
+            let find_predecessor =
+                |index: &usize| commands[*index].predecessor.filter(|index| self.is_on_board(*index, time));
+            let mut chain = std::iter::successors(Some(index), find_predecessor);
+            self.is_on_board(index, time)
+                && chain.all(|index| get_due_time(&commands[index]) < boot_time)
+                && (self.get_order_record(index))
+                    .is_some_and(|record| !self.has_caught_up(index, record, boot_time, time))
+        };
+        command.execute_time.is_none()
+            && (0..commands.len()).any(|index| commands[index].satellite == command.satellite && awaits_peers(index))
     }
 
     /// Tests whether the target has accepted the command with `index` by `time`, and has not ended it.
