@@ -35,3 +35,13 @@ Distrusting every old record would end each group at its first rollback. Every s
 
 `model::groups` gives the gate's model two concurrent replacements, an alternative and two selections. Its operators check only the command that they confirm. Seeds from 16,000,000 draw three groups
 around their target's faults. The mutants `gate-forgets-start-of-group`, `gate-ignores-unconfirmed-rival` and `gate-runs-unselected-alternative` remove one rule each.
+
+## Conflicts and attachments
+
+In the same trial, two operators' opposing burns were approved without a warning, and ran 19 s apart.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Where does a client find open burns? | An index of the validators by satellite and last start time, read from a quorum | The follower of all open orders, which reads every satellite's and every entry that is not root-final. Format 3 still uses it. Gateways, which hold no burn before it is root-final |
+| What needs consent? | A conflict with an approved command, unless both have one owner and one is untimed | Every conflict. An untimed command overlaps everything for 48 hours, so scripts that queue commands would break, and operators would pass the option always |
+| Where is a file? | In an entry, indexed by its digest | In the order, which a pass carries at 16 kbps. At the gateways, which delete uploads and prove nothing |

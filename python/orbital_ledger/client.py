@@ -8,9 +8,10 @@ import os
 import secrets
 import ssl
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from datetime import datetime
+from pathlib import Path
 from typing import Any, Self, TypedDict, Unpack
 
 import httpx
@@ -61,6 +62,10 @@ class CommandStatus:
     explanation: Json = field(default_factory=dict)
     # The server's unproven list of its replacements, alternatives and selections, under "orders". None without any.
     group: Json | None = None
+    # The server's unproven list of the target's other open hazardous commands that can start at the same time.
+    conflicts: list[str] = field(default_factory=list)
+    # Its summary of each attached file: the "name", the "digest", a "text", and of a CDM the "conjunction".
+    attachments: list[Json] = field(default_factory=list)
 
     @property
     def order(self) -> Json:
@@ -86,6 +91,8 @@ class OrderOptions(TypedDict, total=False):
     replaces: str | None
     alternative_to: str | None
     on_selection: bool
+    # The paths of files to put under the signatures, such as a conjunction data message.
+    attachments: Sequence[str | os.PathLike[str]]
 
 
 class Client:
@@ -206,7 +213,7 @@ class Client:
 
         `packet` is a CCSDS packet, or the name of a command in the fleet's dictionary that takes `arguments`.
         """
-        return self._issue_order(self._draft_packet_order(satellite, packet, arguments, options))
+        return self._issue_order(self._draft_packet_order(satellite, packet, arguments, options), options)
 
     def preview_command(
         self, satellite: int, packet: bytes | str, arguments: Json | None = None, **options: Unpack[OrderOptions]
@@ -217,7 +224,7 @@ class Client:
     def issue_software_load(self, satellite: int, image: bytes, **options: Unpack[OrderOptions]) -> str:
         self._upload_image(image)
         action = {"kind": "software-load", "image": {"digest": hashlib.sha256(image).hexdigest(), "size": len(image)}}
-        return self._issue_order(self._draft_order(satellite, action, **options))
+        return self._issue_order(self._draft_order(satellite, action, **options), options)
 
     def preview_campaign(self, path: str | os.PathLike[str]) -> list[OrderReview]:
         """Return what issue_campaign would sign, with forecasts. Nothing is logged or uploaded."""
@@ -240,11 +247,11 @@ class Client:
         name = orders[0]["campaign"]["name"]
         return Campaign(campaign_id, name, self._review_orders(orders, reports), body["actions"])
 
-    def approve_campaign(self, campaign_id: str) -> int:
+    def approve_campaign(self, campaign_id: str, *, allow_conflicts: bool = False) -> int:
         """Sign each command that awaits approval, and return their number. Read them with get_campaign first."""
         _, reviews = self._select_campaign_commands(campaign_id, "approve", empty_reason="already-approved")
         commands = [{**review.report["command"], "order": review.order} for review in reviews]
-        self._submit_commands(f"campaigns/{campaign_id}/approvals", commands)
+        self._submit_commands(f"campaigns/{campaign_id}/approvals{_format_consent(allow_conflicts)}", commands)
         return len(commands)
 
     def cancel_campaign(self, campaign_id: str) -> int:
@@ -256,10 +263,13 @@ class Client:
         self._copy_cancellations([review.report for review in reviews], commands)
         return len(reviews)
 
-    def approve_command(self, command_id: str) -> VerifiedEntry:
-        """Add this principal's signature. Read the order with get_command first."""
+    def approve_command(self, command_id: str, *, allow_conflicts: bool = False) -> VerifiedEntry:
+        """Add this principal's signature. Read the order with get_command first.
+
+        Without `allow_conflicts`, an approved hazardous command that can start at the same time raises `ApiError`.
+        """
         command = _extract_command(self.get_command(command_id).command, command_id)
-        return self._submit_approval(command_id, command)
+        return self._submit_approval(command_id, command, allow_conflicts)
 
     def countersign_command(self, command_id: str) -> VerifiedEntry:
         """Add a further signature to an approved command. Once that is on board, it outlasts an earlier signer's revocation."""
@@ -306,6 +316,14 @@ class Client:
 
     def get_command(self, command_id: str) -> CommandStatus:
         return self._verify_report(command_id, self._fetch_report(command_id))
+
+    def get_attachment(self, digest: str) -> bytes:
+        """Return the file with this digest, which an order's "attachments" name."""
+        content = bytes.fromhex(
+            self._transport.send_request("GET", f"v1/attachments/{digest}")["leaf"]["entry"]["bytes"]
+        )
+        require(hashlib.sha256(content).hexdigest() == digest, f"the server sent another file than attachment {digest}")
+        return content
 
     def list_bookings(
         self, *, start: datetime | str | None = None, end: datetime | str | None = None, node: int | None = None
@@ -409,10 +427,10 @@ class Client:
         self._submit_approval(request_id, request)
         return request_id
 
-    def _submit_approval(self, command_id: str, command: Json) -> VerifiedEntry:
+    def _submit_approval(self, command_id: str, command: Json, allow_conflicts: bool = False) -> VerifiedEntry:
         order, signatures = command["order"], command["signatures"]
         copy = {"order": order, "signatures": signatures, "sequence": command.get("sequence")}
-        [entry] = self._submit_commands(f"commands/{command_id}/approvals", [copy])
+        [entry] = self._submit_commands(f"commands/{command_id}/approvals{_format_consent(allow_conflicts)}", [copy])
         with contextlib.suppress(httpx.TransportError, ApiError):
             targets = [self._fetch_report(target_id) for target_id in _native.list_cancelled_ids(json.dumps(order))]
             self._copy_cancellations(targets, [{"order": order, "signatures": signatures}])
@@ -458,6 +476,8 @@ class Client:
             report["cancellation_request"],
             report["explanation"],
             report.get("group"),
+            report.get("conflicts", []),
+            report.get("attachments", []),
         )
 
     def _get_reader(self, center: int) -> LogReader:
@@ -510,6 +530,7 @@ class Client:
         replaces: str | None = None,
         alternative_to: str | None = None,
         on_selection: bool = False,
+        attachments: Sequence[str | os.PathLike[str]] = (),
     ) -> Json:
         overview = self.get_overview()
         incarnations = {item["satellite"]: item["incarnation"] for item in overview["satellites"]}
@@ -542,6 +563,9 @@ class Client:
             order |= {"group": link, "needs_approver": True}
             is_expected = link["rivals"][0]["id"] == rival_id and link["is_alternative"] == (replaces is None)
             require(is_expected and _is_in_group(order, rival), f"the server drafted another group: {link}")
+        if attachments:
+            order["attachments"] = [_describe_attachment(Path(path)) for path in attachments]
+            self._orders.check_limits(order | {"execute_at": None, "tolerance_ms": None})
         return order | {"not_after": self._orders.compute_window_end(order, valid_for_ms is None, overview["time_ms"])}
 
     def _select_time(self, name: str, utc: datetime | str | None, time_ms: int | None) -> int | None:
@@ -564,7 +588,13 @@ class Client:
             OrderReview(*fields) for fields in zip(orders, self._orders.decode_orders(orders), reports, strict=True)
         ]
 
-    def _issue_order(self, order: Json) -> str:
+    def _issue_order(self, order: Json, options: OrderOptions | None = None) -> str:
+        paths = options.get("attachments", ()) if options else ()
+        for path, attachment in zip(paths, order.get("attachments", ()), strict=True):
+            content = Path(path).read_bytes()
+            if hashlib.sha256(content).hexdigest() != attachment["digest"]:
+                raise ValueError(f"attachment {path} has changed while the order was drafted")
+            self.submit_entries([{"kind": "attachment", "bytes": content.hex()}])
         self._submit_command("commands", order, [])
         return compute_command_id(order)
 
@@ -615,6 +645,15 @@ def _require_permission(action: Json) -> Json:
     if not action["is_allowed"]:
         raise ApiError(action["code"], action["text"])
     return action
+
+
+def _describe_attachment(path: Path) -> Json:
+    content = path.read_bytes()
+    return {"name": path.name, "digest": hashlib.sha256(content).hexdigest(), "size": len(content)}
+
+
+def _format_consent(allow_conflicts: bool) -> str:
+    return "?allow_conflicts=true" if allow_conflicts else ""
 
 
 def _is_in_group(order: Json, member: Json) -> bool:

@@ -60,6 +60,10 @@ class OrderCodec:
         """Return a not_after that leaves time to start at execute_at. Raise ValueError if the order cannot start."""
         return self._native.compute_window_end(json.dumps(order), has_default_window, now_ms)
 
+    def check_limits(self, order: Json) -> None:
+        self.refresh_head()
+        self._native.check_limits(json.dumps(order))
+
     def draft_campaign(self, path: str | os.PathLike[str], owner: int) -> tuple[list[Json], list[bytes]]:
         """Return the orders of a campaign file, and the images that they load."""
         file, images, now_ms = Path(path), [], self.refresh_head()

@@ -70,7 +70,8 @@ class Transport:
 
     def _create_options(self, parameters: Json) -> Json:
         return {
-            "params": {name: str(value) for name, value in parameters.items() if value is not None},
+            # An empty dictionary would replace the query in the request's path.
+            "params": {name: str(value) for name, value in parameters.items() if value is not None} or None,
             "headers": {"Authorization": f"Bearer {self._create_token()}"},
         }
 

@@ -24,13 +24,15 @@ def validate_body(specification, schema, body):
     jsonschema.validate(body, schema | {"components": specification["components"]})
 
 
-def test_match_openapi_document(deployment, operator, specification):
+def test_match_openapi_document(deployment, operator, specification, tmp_path):
     command_id = operator.issue_command(4, HOUSEKEEPING)
     wait_until(lambda: operator.get_command(command_id).outcome)
     http = deployment.open_http("auditor")
     campaign_id, digest = operator.issue_campaign(CAMPAIGN_PATH), http.get("/v1/dictionary").json()["digest"]
     deployment.run_orbital("campaign", "cancel", campaign_id)
-    waiting_id = operator.issue_command(4, BURN)
+    (tmp_path / "note.txt").write_text("reason")
+    waiting_id = operator.issue_command(4, BURN, attachments=[tmp_path / "note.txt"])
+    file_digest = operator.get_command(waiting_id).order["attachments"][0]["digest"]
     for template, operations in specification["paths"].items():
         schema = (
             operations.get("get", {}).get("responses", {}).get("200", {}).get("content", {}).get("application/json")
@@ -40,7 +42,8 @@ def test_match_openapi_document(deployment, operator, specification):
             identifier = (
                 campaign_id if "campaigns" in template else waiting_id if "expediting" in template else command_id
             )
-            path = template.format(center=CENTER, satellite=4, position="0:0", id=identifier, digest=digest)
+            path_digest = file_digest if "attachments" in template else digest
+            path = template.format(center=CENTER, satellite=4, position="0:0", id=identifier, digest=path_digest)
             response = http.get(path, params=parameters)
             assert response.status_code == 200 and response.json(), template
             validate_body(specification, schema["schema"], response.json())

@@ -57,6 +57,10 @@ pub fn format_content(entry: &Entry, context: &TextContext) -> anyhow::Result<St
             let time = utc.format_time(head.time);
             format!("chain-head reported for satellite {}: link_count {} at {time}", head.satellite, head.link_count)
         }
+        Entry::Attachment { bytes } => {
+            let digest = orbital_protocol::Hash::compute(bytes);
+            format!("attachment of {} bytes, SHA-256 {digest}{}", bytes.len(), orbital_orders::describe_file(bytes).1)
+        }
         Entry::PlanChange(signed) => format_plan_change(&signed.change, utc),
         // JSON has escaped the backslashes already.
         _ if entry.is_control() => escape_text(&utc.to_json(entry)?.to_string()).replace(r"\\", r"\"),

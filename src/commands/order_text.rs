@@ -2,7 +2,7 @@
 
 use orbital_config::UtcScale;
 use orbital_orders::{Decoding, Dictionaries};
-use orbital_protocol::{CommandAction, CommandOrder, Genesis, GroupRole, Hashed, Registry, quote_text};
+use orbital_protocol::{Attachment, CommandAction, CommandOrder, Genesis, GroupRole, Hashed, Registry, quote_text};
 use std::path::PathBuf;
 
 pub struct TextContext {
@@ -40,7 +40,10 @@ impl TextContext {
         let decoded = self.dictionaries.decode_order(&self.registry, order);
         let decoded = decoded.filter(|decoded| !matches!(decoded, Decoding::Undecodable { .. }));
         let link = format_group_link(order).map_or(String::new(), |link| format!("  {link}"));
-        format!("{}{link}{}", format_action(order, decoded.as_ref()), format_reason(order))
+        let format_attachment =
+            |file: &Attachment| format!("  attachment {} SHA-256 {}", quote_text(&file.name), file.content.digest);
+        let attachments = String::from_iter(order.list_attachments().iter().map(format_attachment));
+        format!("{}{link}{attachments}{}", format_action(order, decoded.as_ref()), format_reason(order))
     }
 }
 

@@ -4,6 +4,7 @@ mod age;
 mod campaigns;
 mod command_flood;
 mod commands;
+mod conflicts;
 mod entries;
 mod explanations;
 mod forwarding;
@@ -120,7 +121,7 @@ impl TestCluster {
     /// Issues a command with `options`, approves it, and returns its identifier.
     fn approve_new_command(&self, options: &str) -> String {
         let id = self.run_json(&format!("command issue {options}"))["id"].as_str().unwrap().to_owned();
-        self.run_json(&format!("command approve {id} --as operator-2"));
+        self.run_json(&format!("command approve {id} --as operator-2 --allow-conflicts"));
         id
     }
 

@@ -390,6 +390,7 @@ paths:
     parameters: [{ $ref: "#/components/parameters/Center" }, { $ref: "#/components/parameters/Command" }]
     post:
       operationId: approveCommand
+      parameters: &consent [{ name: allow_conflicts, in: query, description: Consent to its conflicts., schema: { type: boolean } }]
       summary: Log a submission of the command with the operator's and an approver's signatures, unless its cancellation has been logged.
       requestBody: { $ref: "#/components/requestBodies/Submission" }
       responses: *submitted
@@ -400,6 +401,14 @@ paths:
       summary: Log a submission of an approved command with its present signatures and the caller's. The caller is in `pending_countersigners` until that copy is on board.
       requestBody: { $ref: "#/components/requestBodies/Submission" }
       responses: *submitted
+  /v1/attachments/{digest}:
+    parameters: [{ name: digest, in: path, required: true, schema: { $ref: "#/components/schemas/Hash" } }]
+    get:
+      operationId: getAttachment
+      summary: The entry with an attached file, from any center. The file is `leaf.entry.bytes`, in hexadecimal.
+      responses:
+        "200": { description: The entry., content: { application/json: { schema: { $ref: "#/components/schemas/ProvenEntry" } } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/head:
     get:
       operationId: getHead
@@ -454,7 +463,7 @@ paths:
       requestBody: { required: true, content: { application/json: { schema: { type: object, required: [orders] } } } }
       responses:
         "200":
-          description: For each order its class, decoded, forecast, miss_probability and image_sent_bytes, as in a Command.
+          description: For each order its class, decoded, forecast, miss_probability, image_sent_bytes and conflicts, as in a Command.
           content:
             application/json:
               schema: { type: object, required: [items] }
@@ -490,6 +499,7 @@ paths:
     parameters: [{ $ref: "#/components/parameters/Center" }, { $ref: "#/components/parameters/Command" }]
     post:
       operationId: approveCampaign
+      parameters: *consent
       summary: Log a submission of the campaign's commands with both signatures, unless one of its commands can no longer be approved.
       requestBody: { $ref: "#/components/requestBodies/Submission" }
       responses: *submitted
@@ -540,7 +550,7 @@ components:
     Hash: { type: string, pattern: "^[0-9a-fA-F]{64}$" }
     Position: { type: string, pattern: "^[0-9]+:[0-9]+$", description: "EPOCH:INDEX" }
     Status: { enum: [ground-final, root-final, contested, orphaned] }
-    EntryKind: { enum: [telemetry, command-record, operator-action, command, delivery, outcome, governance, closing, chain-link, chain-head, plan-change] }
+    EntryKind: { enum: [telemetry, command-record, operator-action, command, delivery, outcome, governance, closing, chain-link, chain-head, plan-change, attachment] }
     Error:
       type: object
       required: [code, message]
@@ -548,7 +558,7 @@ components:
         code:
           description: After `retry`, repeat the identical request; a submission may or may not have been logged.
           enum: [invalid-request, unauthorized, forbidden, not-found, method-not-allowed, retry, sequence-gap, sequence-conflict, cancellation-limit, epoch-closed,
-                 forked, orphaned, unavailable, too-late, cannot-expedite, cancellation-requested, already-approved, conflicting-heads]
+                 forked, orphaned, unavailable, too-late, cannot-expedite, cancellation-requested, already-approved, conflict, conflicting-heads]
         message: { type: string }
         reason: { $ref: "#/components/schemas/RefusalReason" }
         unreadable_range:
@@ -563,7 +573,7 @@ components:
       description: Why the caller may not approve, cancel or confirm.
       enum: [null, missing-role, outside-limits, already-signed, already-approved, not-countersignable, part-of-campaign, author-revoked, unsigned, orphaned, expired, wrong-incarnation,
              invalid, cancellation-requested, too-late, not-held, wrong-boot, not-cancellable, not-a-signer, unknown-target, nothing-to-cancel,
-             no-group, not-approved, superseded, member-unreported]
+             no-group, not-approved, superseded, member-unreported, conflict]
     Actions:
       description: Whether the token's principal may `approve`, `cancel` and, except for a campaign, `confirm` and `countersign` now. A single command also has `replace`, `add_alternative`, `select` and `select_none`.
       type: object
@@ -721,6 +731,16 @@ components:
               items:
                 required: [role, revision, choice]
                 properties: { role: { enum: [original, replacement, alternative, selection] } }
+        conflicts:
+          description: While it is open and hazardous, up to 256 other such commands of its target whose start times can overlap.
+          type: array
+          items: { $ref: "#/components/schemas/Hash" }
+        conflict_details: { type: array, items: { type: object, required: [id, stage, author, start_ms, end_ms, needs_consent] } }
+        may_have_more_conflicts: { type: boolean, description: "A center was unread, or the list was cut." }
+        attachments:
+          description: Absent in lists. A CDM's `conjunction` has `tca`, `miss_distance_m`, `collision_probability` and `object_names`.
+          type: array
+          items: { type: object, required: [name, digest, size, is_available, conjunction, text] }
         held_boot: { type: [string, "null"], description: The boot that a confirmation must name. }
         unread_centers: { type: array, description: They may have logged more about it., items: { $ref: "#/components/schemas/Node" } }
         claimed_location:

@@ -51,6 +51,7 @@ pub const TARGETS: &[Target] = &[
                 .and_then(|reader| reader.read_summary()),
         )
     }),
+    define_target("conjunction-message", |bytes| drop(orbital_orders::describe_file(bytes))),
     define_target("access-token", |bytes| {
         drop(String::from_utf8_lossy(bytes).parse::<orbital_protocol::AccessToken>())
     }),

@@ -76,6 +76,8 @@ impl Samples {
             TIMESTAMP_TOKEN.into(),
             self.create_timestamp_file().to_json().into(),
             YAMCS_TEXT.into(),
+            b"CCSDS_CDM_VERS = 1.0\nTCA = 2031-05-04T12:00:00\nMISS_DISTANCE = 55 [m]\n".into(),
+            br#"<cdm><TCA>2031-124T12:00:00</TCA><MISS_DISTANCE units="m">55</MISS_DISTANCE></cdm>"#.into(),
             create_plan().encode(),
             codec::encode(&self.cancellation),
             create_telecommand_packet(BURN_APID, &[1; 8]).expect("the packet is valid"),

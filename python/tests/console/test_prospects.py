@@ -50,7 +50,7 @@ def test_count_burn_that_may_have_run_and_forecast_none_that_cannot(uplink_only_
     unowned_id = approver.issue_command(1, BURN)
     late_id = operator.issue_command(1, BURN, execute_at_ms=get_time_ms(deployment) + 600_000, tolerance_ms=0)
     for command_id in (untimed_id, cancelled_id, voided_id):
-        approver.approve_command(command_id)
+        approver.approve_command(command_id, allow_conflicts=True)
     page.sign_in(deployment)
     expect_no_forecast(page, untimed_id, "may have run")
     page.expect_text("#commands", "may have run: 1")

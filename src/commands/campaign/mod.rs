@@ -3,7 +3,7 @@
 mod review;
 
 use super::client_session::{ClientArguments, ClientSession};
-use super::command::{CommandView, POLL_INTERVAL, TrackArguments, upload_image};
+use super::command::{ApproveArguments, CommandView, POLL_INTERVAL, TrackArguments, require_no_conflict, upload_image};
 use super::history_file::format_signers;
 use super::input::{parse_hash, read_image};
 use super::progress::start_spinner;
@@ -37,7 +37,7 @@ enum Action {
     /// Show every command, decoded from its signed bytes, with its stage and forecast.
     Status(TrackArguments),
     /// Add the second signature to every command. The identifier is a hash over all that `status` shows as signed.
-    Approve(TrackArguments),
+    Approve(ApproveArguments),
     /// Request the cancellation of every command that has not ended. Only a signer of the campaign may.
     Cancel {
         #[arg(value_parser = parse_hash)]
@@ -55,8 +55,11 @@ pub fn run_command(Arguments { action, client }: Arguments) -> anyhow::Result<()
     client.run_session(async |session| match action {
         Action::Issue { file, dry_run } => issue_campaign(session, &file, dry_run).await,
         Action::Status(arguments) => report_campaign(session, arguments).await,
-        Action::Approve(arguments) => {
+        Action::Approve(ApproveArguments { track: arguments, allow_conflicts }) => {
             let reports = session.client.get_campaign_reports(session.center, arguments.id).await?;
+            if !allow_conflicts {
+                require_no_conflict(session, &reports).await?;
+            }
             let submitter = session.client.open_submitter(session.center);
             let count =
                 session.await_receipt(&submitter, submitter.approve_campaign(&reports, session.get_time()?)).await?;
@@ -133,7 +136,9 @@ async fn report_campaign(session: &ClientSession, TrackArguments { id, wait }: T
         }
     }
     spinner.finish_and_clear();
-    print_campaign(session, &CommandView::from_reports(session, &reports).await?)?;
+    let mut views = CommandView::from_reports(session, &reports).await?;
+    CommandView::add_review(session, &mut views).await?;
+    print_campaign(session, &views)?;
     let is_executed = |report: &CommandReport| report.get_terminal_outcome().is_some_and(OutcomeKind::is_success);
     ensure!(
         !wait || reports.iter().all(is_executed),

@@ -52,7 +52,10 @@ pub fn print_campaign(session: &ClientSession, views: &[CommandView<'_>]) -> any
             .lines()
             .filter(|line| !shared_lines.contains(line))
             .try_for_each(|line| write!(text, "\n{line}"))?;
-        group.iter().try_for_each(|view| write_row(&mut text, view, &numbers, &format))?;
+        for view in group {
+            write_row(&mut text, view, &numbers, &format)?;
+            text += &view.format_conflicts(format.utc, "           ");
+        }
     }
     let late_count = views.iter().filter_map(|view| view.progress.forecast?.warning).count();
     let unclear_count =

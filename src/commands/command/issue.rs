@@ -6,8 +6,8 @@ use crate::commands::input::{parse_hash, parse_hex_bytes, read_image, read_input
 use crate::commands::plan::loader::NameOptions;
 use crate::commands::progress::start_spinner;
 use anyhow::{Context, bail, ensure};
-use orbital_client::{ClientError, CommandRefusal};
-use orbital_orders::{Schedule, TimeArgument, parse_time};
+use orbital_client::{ClientError, CommandRefusal, CommandReport};
+use orbital_orders::{AttachmentSummary, Schedule, TimeArgument, parse_time};
 use orbital_protocol::{CommandAction, CommandId, GroupLink, Role, create_telecommand_packet};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -29,6 +29,9 @@ pub struct IssueArguments {
     /// Why the command is issued. It is signed with the order, and shown to the approver.
     #[arg(long, value_name = "TEXT")]
     reason: Option<String>,
+    /// Put this file under the signatures, such as a conjunction data message. Repeatable: 4 files of up to 64,000 bytes.
+    #[arg(long, value_name = "FILE")]
+    attach: Vec<PathBuf>,
     /// Show the order and its forecast, and neither log nor upload anything.
     #[arg(long, conflicts_with = "wait")]
     dry_run: bool,
@@ -135,8 +138,12 @@ pub async fn issue_command(session: &ClientSession, arguments: IssueArguments) -
     } else if arguments.on_selection {
         order.set_group_link(GroupLink::for_first_alternative());
     }
+    let (attachments, files) = super::attachments::read_attachments(&arguments.attach)?;
+    order.set_attachments(attachments);
     if arguments.dry_run {
-        let view = &CommandView::from_drafts(session, std::slice::from_ref(&order)).await?[0];
+        let view = &mut CommandView::from_drafts(session, std::slice::from_ref(&order)).await?[0];
+        let summarize_file = |(attachment, bytes): (_, &Vec<u8>)| AttachmentSummary::new(attachment, Some(bytes));
+        view.attachments = Some(order.list_attachments().iter().zip(&files).map(summarize_file).collect());
         return session.print_result(&view.to_json(), OrderFormat::new(session)?.format_view(view)?);
     }
     session.require_role(Role::Operator)?;
@@ -145,20 +152,24 @@ pub async fn issue_command(session: &ClientSession, arguments: IssueArguments) -
     }
     let id = order.compute_id();
     let submitter = session.client.open_submitter(session.center);
-    session
-        .await_receipt(&submitter, submitter.issue_command(order))
-        .await
-        .with_context(|| format!("cannot issue command {id}"))?;
+    let issue = async {
+        submitter.log_attachments(&order, files).await?;
+        submitter.issue_command(order).await
+    };
+    session.await_receipt(&submitter, issue).await.with_context(|| format!("cannot issue command {id}"))?;
     let arguments = TrackArguments { id, wait };
     session.finish_logged_order("command", arguments, report_command(session, arguments).await)
 }
 
-pub async fn approve_command(session: &ClientSession, id: CommandId) -> anyhow::Result<()> {
+pub async fn approve_command(session: &ClientSession, id: CommandId, allows_conflicts: bool) -> anyhow::Result<()> {
     // An operator signs the packets of its mission gate.
     session.require_role(Role::Operator).or_else(|_| session.require_role(Role::Approver))?;
     let report = session.client.get_command_report(session.center, id).await?;
     if !report.command.signatures.is_empty() {
         session.require_role(Role::Approver)?;
+        if !allows_conflicts {
+            require_no_conflict(session, std::slice::from_ref(&report)).await?;
+        }
     }
     let submitter = session.client.open_submitter(session.center);
     let approval = async {
@@ -171,6 +182,18 @@ pub async fn approve_command(session: &ClientSession, id: CommandId) -> anyhow::
         }
     };
     session.await_receipt(&submitter, approval).await
+}
+
+/// Another refusal takes precedence, since consent would not help.
+pub async fn require_no_conflict(session: &ClientSession, reports: &[CommandReport]) -> anyhow::Result<()> {
+    let now = session.get_time()?;
+    let Err(error) = session.client.check_conflicts(session.center, reports, now).await else { return Ok(()) };
+    let signer = session.client.fetch_signer_context(session.center, now).await?;
+    match reports {
+        [report] if report.command.order.extensions.campaign.is_none() => drop(signer.check_approval(report, None)?),
+        _ => drop(signer.check_campaign_approval(reports)?),
+    }
+    bail!("{error}: --allow-conflicts")
 }
 
 fn read_packet_file(path: &Path) -> anyhow::Result<Vec<u8>> {

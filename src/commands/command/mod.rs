@@ -1,5 +1,6 @@
 //! `orbital command`: issues, approves, cancels, confirms and tracks commands to satellites.
 
+mod attachments;
 mod clocks;
 mod countersign;
 mod dictionary;
@@ -11,7 +12,7 @@ mod status;
 mod upload;
 mod view;
 
-pub use issue::upload_image;
+pub use issue::{require_no_conflict, upload_image};
 pub use report::OrderFormat;
 pub use status::POLL_INTERVAL;
 pub use view::CommandView;
@@ -41,7 +42,7 @@ enum Action {
     /// Add the second signature. The identifier is the hash of the order, so check the order with `status` first.
     ///
     /// A hazardous packet from a mission gate needs this twice: from the gate's operator, and then from an approver.
-    Approve(TrackArguments),
+    Approve(ApproveArguments),
     /// Add a further signature to approved commands, so that they still run after one of their signers is revoked.
     Countersign(countersign::CountersignArguments),
     /// Ask the satellite not to execute a command. That holds only once the satellite has signed the cancellation.
@@ -70,6 +71,13 @@ enum Action {
         #[command(flatten)]
         name_options: crate::commands::plan::loader::NameOptions,
     },
+    /// Save the files that are attached to a command, each with its proof.
+    Attachments {
+        #[arg(value_parser = parse_hash)]
+        id: CommandId,
+        #[arg(long, default_value = ".")]
+        output_directory: std::path::PathBuf,
+    },
     /// Show how far each satellite's clock was ahead of each gateway's in their last two-way pass.
     Clocks,
     /// List the commands of the fleet's dictionary, with their arguments, units and valid ranges.
@@ -93,18 +101,30 @@ pub struct TrackArguments {
     pub wait: bool,
 }
 
+#[derive(Clone, Copy, clap::Args)]
+pub struct ApproveArguments {
+    #[command(flatten)]
+    pub track: TrackArguments,
+    /// Approve it although another approved hazardous command of its satellite can start at the same time.
+    #[arg(long)]
+    pub allow_conflicts: bool,
+}
+
 pub fn run_command(Arguments { action, client }: Arguments) -> anyhow::Result<()> {
     client.run_session(async |session| match action {
         Action::Issue(arguments) => issue_command(session, *arguments).await,
-        Action::Approve(arguments) => {
-            approve_command(session, arguments.id).await?;
-            session.finish_logged_order("command", arguments, report_command(session, arguments).await)
+        Action::Approve(ApproveArguments { track, allow_conflicts }) => {
+            approve_command(session, track.id, allow_conflicts).await?;
+            session.finish_logged_order("command", track, report_command(session, track).await)
         }
         Action::Countersign(arguments) => countersign::countersign_commands(session, arguments).await,
         Action::Cancel(arguments) => cancel_command(session, arguments).await,
         Action::Confirm(arguments) => confirm_command(session, arguments).await,
         Action::Select { track, none } => select_command(session, track, none).await,
         Action::Upload { files, name_options } => upload::upload_file(session, &files, &name_options).await,
+        Action::Attachments { id, output_directory } => {
+            attachments::save_attachments(session, id, &output_directory).await
+        }
         Action::Clocks => clocks::print_clock_offsets(session).await,
         Action::Dictionary { pattern } => dictionary::print_dictionary(session, &pattern.unwrap_or_default()).await,
         Action::Status(arguments) => report_command(session, arguments).await,

@@ -102,6 +102,11 @@ impl OrderFormat {
             let deadline = self.utc.format_time(order.get_start_deadline());
             fields.push(("execute at", format!("{}, at the latest {deadline}", self.format_time(time))));
         }
+        for (index, Attachment { name, content }) in order.list_attachments().iter().enumerate() {
+            let summary = view.attachments.as_ref().and_then(|summaries| summaries.get(index));
+            let text = summary.map_or_else(|| quote_text(name), |summary| summary.text.clone());
+            fields.push(("attachment", format!("{text}; SHA-256 {}", content.digest)));
+        }
         fields.extend(crate::commands::order_text::format_group_link(order).map(|link| ("condition", link)));
         if *needs_approver && view.class == CommandClass::Routine {
             fields.push(("needs", "an operator and a different approver".into()));
@@ -130,6 +135,7 @@ impl OrderFormat {
             write!(text, "\n  campaign   {}, command {} of {command_count}", quote_text(name), u32::from(*index) + 1)?;
         }
         view.report.map_or(Ok(()), |report| self.write_events(&mut text, report))?;
+        text += &view.format_conflicts(self.utc, "  ");
         text.extend(view.format_image_progress().map(|progress| format!("\n  image      {progress}")));
         let stage = view
             .report

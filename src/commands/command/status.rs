@@ -64,7 +64,9 @@ pub async fn report_command(
         report = wait_for_outcome(session, id).await?;
     }
     report.apply_time(session.get_time()?);
-    let view = CommandView::from_reports(session, std::slice::from_ref(&report)).await?.swap_remove(0);
+    let mut views = CommandView::from_reports(session, std::slice::from_ref(&report)).await?;
+    CommandView::add_review(session, &mut views).await?;
+    let view = views.swap_remove(0);
     // A script that captures the result would hide a warning on standard output.
     let is_too_late = report.stage == CommandStage::WindowEnded && !report.was_approved();
     let may_be_late = view.progress.forecast.is_some_and(|forecast| forecast.warning.is_some());

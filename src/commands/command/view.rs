@@ -4,13 +4,16 @@ use crate::commands::client_session::ClientSession;
 use anyhow::Context;
 use orbital_client::{AwaitedEvent, ClientError, CommandProgress, CommandReport, CommandStatus, Explanation};
 use orbital_contact_plan::FleetPlan;
-use orbital_orders::Decoding;
+use orbital_history::Conflicts;
+use orbital_orders::{AttachmentSummary, Decoding};
 use orbital_protocol::{CommandAction, CommandClass, CommandOrder, MissionTime};
 use serde_json::{Value, json};
 use std::time::Duration;
 
 /// Bounds the delay of a command without a forecast while no gateway answers.
 const PLAN_TIMEOUT: Duration = Duration::from_secs(2);
+
+const MAX_PRINTED_CONFLICT_COUNT: usize = 8;
 
 pub struct CommandView<'a> {
     pub order: &'a CommandOrder,
@@ -23,6 +26,9 @@ pub struct CommandView<'a> {
     pub status: Option<CommandStatus>,
     /// `None` in a dry run.
     pub explanation: Option<Explanation>,
+    /// `None` until [`Self::add_review`].
+    pub conflicts: Option<Conflicts>,
+    pub attachments: Option<Vec<AttachmentSummary>>,
 }
 
 impl<'a> CommandView<'a> {
@@ -40,6 +46,7 @@ impl<'a> CommandView<'a> {
             session.client.forecast_orders(session.center, &orders, &plan, now).await
         })
         .await;
+        Self::add_review(session, &mut views).await?;
         Ok(views)
     }
 
@@ -63,6 +70,42 @@ impl<'a> CommandView<'a> {
             view.explain_report(session, report, now);
         }
         Ok(views)
+    }
+
+    /// Adds the conflicts, and the summaries of the logged attachments.
+    pub async fn add_review(session: &ClientSession, views: &mut [Self]) -> anyhow::Result<()> {
+        let now = session.get_time()?;
+        let can_conflict =
+            |view: &Self| view.report.map_or(view.class == CommandClass::Hazardous, |report| report.can_conflict(now));
+        let orders = Vec::from_iter(views.iter().filter(|view| can_conflict(view)).map(|view| view.order));
+        let mut results = session.client.find_conflicts(session.center, &orders, now).await.into_iter();
+        for view in views {
+            view.conflicts = if can_conflict(view) { results.next() } else { Some(Conflicts::default()) };
+            view.attachments = Some(super::attachments::summarize_attachments(session, view.order).await);
+        }
+        Ok(())
+    }
+
+    /// Returns a line for each conflict, which starts with a line break and `indentation`.
+    pub fn format_conflicts(&self, utc: orbital_config::UtcScale, indentation: &str) -> String {
+        let Some(conflicts) = &self.conflicts else { return String::new() };
+        let mut text = String::new();
+        for other in conflicts.details.iter().take(MAX_PRINTED_CONFLICT_COUNT) {
+            let author = other.author.as_deref().map_or("no author".into(), orbital_protocol::escape_text);
+            let [start, end] = [other.start_time, other.start_deadline].map(|time| utc.format_time(time));
+            text += &format!(
+                "\n{indentation}CONFLICT   {} by {author}, {}, can start from {start} to {end}",
+                other.id, other.stage
+            );
+        }
+        let omitted_count = conflicts.details.len().saturating_sub(MAX_PRINTED_CONFLICT_COUNT);
+        if omitted_count > 0 {
+            text += &format!("\n{indentation}           and {omitted_count} more, which --json lists");
+        }
+        if conflicts.may_have_more_conflicts {
+            text += &format!("\n{indentation}conflicts  there may be some that are not listed");
+        }
+        text
     }
 
     fn explain_report(&mut self, session: &ClientSession, report: &CommandReport, now: MissionTime) {
@@ -96,6 +139,8 @@ impl<'a> CommandView<'a> {
             progress: CommandProgress::default(),
             status: None,
             explanation: None,
+            conflicts: None,
+            attachments: None,
         };
         orders.iter().map(create_view).collect()
     }
@@ -110,6 +155,10 @@ impl<'a> CommandView<'a> {
         value["image_sent_bytes"] = json!(self.progress.image_sent_bytes);
         value["explanation"] = json!(self.explanation);
         value["cancellation_request"] = json!(self.report.and_then(CommandReport::find_open_cancellation));
+        if let Some(Value::Object(fields)) = self.conflicts.as_ref().map(|conflicts| json!(conflicts)) {
+            value["attachments"] = json!(self.attachments.as_deref().unwrap_or_default());
+            fields.into_iter().for_each(|(name, field)| value[name] = field);
+        }
         value
     }
 

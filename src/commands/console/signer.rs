@@ -80,10 +80,15 @@ impl ConsoleSigner<'_> {
         let session = self.session;
         refresh_head(session).await;
         let format = OrderFormat::new(session)?;
-        let views = CommandView::decode_orders(session, &Vec::from_iter(orders)).await;
+        let mut views = CommandView::decode_orders(session, &Vec::from_iter(orders)).await;
+        if !matches!(timeout(READ_TIMEOUT, CommandView::add_review(session, &mut views)).await, Ok(Ok(()))) {
+            println!("\nWARNING: the conflicts and attachments could not be read.");
+        }
         println!("\nThe console asks for your signature on:");
         let [view] = &views[..] else {
-            views.iter().for_each(|view| println!("{}", format_row(view, &format)));
+            for view in &views {
+                println!("{}{}", format_row(view, &format), view.format_conflicts(format.utc, "    "));
+            }
             return Ok(());
         };
         let text = format.format_view(view)?;

@@ -126,8 +126,10 @@ impl Client {
                 _ => Ok(list),
             }
         };
-        let query =
-            Query { spans_epochs: matches!(request, Request::FindCommand { .. }), ..Query::new(log, agreement) };
+        let query = Query {
+            spans_epochs: matches!(request, Request::FindCommand { .. } | Request::FindOverlappingOrders(_)),
+            ..Query::new(log, agreement)
+        };
         let lists = self.query_with_mirrors(query, fetch_list, has_entry).await?;
         let entries = std::mem::take(&mut *entries.lock());
         let mut known_entries = std::mem::take(&mut *known_entries.lock());

@@ -76,6 +76,11 @@ impl OrderCodec {
         Ok(order.not_after.0)
     }
 
+    fn check_limits(&self, order_json: &str) -> PyResult<()> {
+        let command = SignedCommand::create_unsigned(parse_json("order", order_json)?);
+        command.check_limits(&self.head.state.registry).map_err(create_value_error)
+    }
+
     /// Calls `read_image` with each image path in the file. It returns the image's bytes.
     fn draft_campaign(
         &self,

@@ -8,6 +8,7 @@
 mod authorization;
 mod campaigns;
 mod catalog;
+mod conflicts;
 mod links;
 mod outcomes;
 mod pending_operations;
@@ -24,6 +25,7 @@ mod voiding;
 pub use authorization::CommandSigner;
 pub use campaigns::{CampaignRefusals, CampaignSummary, StageCounts};
 pub use catalog::{CatalogCheckpoint, CommandArchive, CommandCatalog, Evictions};
+pub use conflicts::{Conflict, ConflictFinder, Conflicts, MAX_CONFLICT_COUNT};
 pub use proof::*;
 pub use report::{CommandGroup, CommandReport, CommandRequest, GroupOrder, may_have_lost_tail};
 pub use rules::{CommandRefusal, Permission, SignatureEffect, SignerContext};

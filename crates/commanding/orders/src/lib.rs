@@ -1,13 +1,17 @@
 //! Drafts orders and campaigns from what operators write, and decodes them for review. It performs no I/O, so the
 //! command line, the HTTP server and the Python module share it.
 
+mod attachments;
 mod campaign_file;
 mod campaign_table;
+mod conjunction;
 mod dictionaries;
 mod draft;
 mod time_argument;
 
+pub use attachments::{AttachmentSummary, describe_file};
 pub use campaign_file::CampaignFile;
+pub use conjunction::Conjunction;
 pub use dictionaries::Dictionaries;
 pub use draft::{DraftContext, Schedule, check_deadlines, check_packet, reserve_start_time};
 pub use orbital_contact_plan::UtcScale;

@@ -15,7 +15,7 @@ mod round_trip;
 mod scalar;
 mod summary;
 
-pub use parse::decode_file;
+pub use parse::{decode_file, parse_document};
 pub use summary::{ArgumentSummary, CommandSummary};
 
 use decode::{DecodeFailure, Input};

@@ -89,6 +89,8 @@ pub enum CommandError {
     InvalidGroupLink(&'static str),
     #[error("the group has {0} other open commands; the limit is {MAX_GROUP_RIVAL_COUNT}")]
     TooManyRivals(usize),
+    #[error(transparent)]
+    Attachment(#[from] AttachmentError),
     #[error("{field} has {size} bytes; the limit is {max_size}")]
     TextTooLong { field: &'static str, size: usize, max_size: usize },
     #[error("signature_count {0} is above {MAX_COMMAND_SIGNATURE_COUNT}")]
@@ -248,6 +250,7 @@ impl SignedCommand {
         }
         self.order.check_cancellation_limits()?;
         self.order.check_group_limits(registry)?;
+        self.order.check_attachment_limits(registry)?;
         if let CommandAction::Packet { bytes } = action
             && !(1..=MAX_COMMAND_PACKET_BYTES).contains(&bytes.len())
         {

@@ -49,6 +49,11 @@ pub enum Entry {
     #[serde(skip_deserializing)]
     ChainHead(Box<ReceivedChainHead>),
     PlanChange(Box<SignedPlanChange>),
+    /// The file of an [`Attachment`]. It needs format 4.
+    Attachment {
+        #[serde(with = "hex")]
+        bytes: Vec<u8>,
+    },
 }
 
 impl Entry {
@@ -63,6 +68,10 @@ impl Entry {
 
     pub fn get_order(&self) -> Option<&CommandOrder> {
         self.get_command().map(|command| &command.order)
+    }
+
+    pub fn get_attachment(&self) -> Option<&[u8]> {
+        if let Self::Attachment { bytes } = self { Some(bytes) } else { None }
     }
 
     /// Returns the content of an operator action that is valid UTF-8.
@@ -84,6 +93,7 @@ impl Entry {
             | Self::ChainLink(_)
             | Self::ChainHead(_) => &[Role::Gateway],
             Self::PlanChange(_) => &[Role::Planner, Role::Operator],
+            Self::Attachment { .. } => &[Role::Operator],
             Self::Closing => &[],
         }
     }

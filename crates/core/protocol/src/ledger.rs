@@ -142,6 +142,9 @@ pub enum Request {
     GetDiagnostics,
     /// Answered by [`Response::IndexedOrders`]. It needs format 4.
     ListIndexedOrders { log: LogId, selection: OrderSelection },
+    /// Answered by [`Response::Locations`]: in all of the center's logs, the copies of the hazardous orders that overlap the
+    /// query and after which their log has no terminal outcome. It needs format 4.
+    FindOverlappingOrders(OverlapQuery),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -183,6 +186,28 @@ pub enum OrderSelection {
 
 /// A reader of a period starts this long before it, since the clocks of two nodes differ.
 pub const CLOCK_MARGIN_MS: u64 = 10 * 60_000;
+
+/// The period in which a command of `satellite` can start. It includes both ends.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OverlapQuery {
+    pub satellite: crate::NodeId,
+    pub start: MissionTime,
+    pub end: MissionTime,
+}
+
+impl OverlapQuery {
+    /// An answer has this many copies of one log.
+    pub const MAX_COPY_COUNT: usize = 512;
+
+    pub fn from_order(order: &crate::CommandOrder) -> Self {
+        Self { satellite: order.satellite, start: order.get_start_time(), end: order.get_start_deadline() }
+    }
+
+    pub fn overlaps_order(self, order: &crate::CommandOrder) -> bool {
+        let other = Self::from_order(order);
+        other.satellite == self.satellite && other.start <= self.end && self.start <= other.end
+    }
+}
 
 /// States that no other root-final entry from `start_index` up to `end_index` is selected. Nothing in it is proven.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

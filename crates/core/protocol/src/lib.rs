@@ -5,6 +5,7 @@
 //! ties one entry to such a head.
 
 mod anchor;
+mod attachment;
 mod batch_proof;
 mod bitmap;
 mod block;
@@ -70,6 +71,7 @@ mod vote;
 mod witness;
 
 pub use anchor::*;
+pub use attachment::*;
 pub use batch_proof::*;
 pub use bitmap::*;
 pub use block::*;

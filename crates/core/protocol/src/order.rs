@@ -146,6 +146,9 @@ pub struct OrderExtensions {
     pub is_routine_only: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub group: Option<Box<GroupLink>>,
+    /// Needs format 4.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub attachments: Option<Box<[Attachment]>>,
 }
 
 /// The position of an order in a campaign. Each order names the one before it, so the last one commits to all.
@@ -169,6 +172,7 @@ const DICTIONARY_TAG: u8 = 133;
 const CAMPAIGN_TAG: u8 = 134;
 const ROUTINE_ONLY_TAG: u8 = 135;
 const GROUP_TAG: u8 = 136;
+const ATTACHMENTS_TAG: u8 = 137;
 
 impl BorshSerialize for CommandOrder {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
@@ -184,6 +188,7 @@ impl BorshSerialize for CommandOrder {
             campaign,
             is_routine_only,
             group,
+            attachments,
         } = extensions;
         borsh::to_writer(
             &mut *writer,
@@ -198,6 +203,7 @@ impl BorshSerialize for CommandOrder {
         write_extension(writer, CAMPAIGN_TAG, campaign)?;
         write_extension(writer, ROUTINE_ONLY_TAG, &is_routine_only.then_some(()))?;
         write_extension(writer, GROUP_TAG, group)?;
+        write_extension(writer, ATTACHMENTS_TAG, attachments)?;
         borsh::to_writer(writer, action)
     }
 }
@@ -217,6 +223,7 @@ impl BorshDeserialize for CommandOrder {
             campaign: read_extension(reader, &mut tag, CAMPAIGN_TAG)?,
             is_routine_only: read_extension::<()>(reader, &mut tag, ROUTINE_ONLY_TAG)?.is_some(),
             group: read_extension(reader, &mut tag, GROUP_TAG)?,
+            attachments: read_extension(reader, &mut tag, ATTACHMENTS_TAG)?,
         };
         // An unknown, repeated or misordered extension fails here, as an unknown action.
         let action = borsh::de::EnumExt::deserialize_variant(reader, tag)?;

@@ -4,7 +4,7 @@
 //! the client that logged it. An owner's repetitions take no space, and an owner has a bounded share of each answer,
 //! so no owner can displace the entries of another.
 
-use crate::{order_index::OrderIndex, tables};
+use crate::{order_index::OrderIndex, overlap_index::OverlapIndex, tables};
 use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
 use orbital_index::{Index, IndexTable};
@@ -85,6 +85,7 @@ pub struct CommandIndex {
     /// By author.
     unverified_operation_counts: IndexTable<u64>,
     orders: OrderIndex,
+    overlaps: OverlapIndex,
 }
 
 impl Default for CommandIndex {
@@ -103,6 +104,7 @@ impl CommandIndex {
             operation_hashes: index.get_table(tables::OPERATION_HASHES),
             unverified_operation_counts: index.get_table(tables::UNVERIFIED_OPERATION_COUNTS),
             orders: OrderIndex::new(index),
+            overlaps: OverlapIndex::new(index),
         }
     }
 
@@ -115,6 +117,11 @@ impl CommandIndex {
             Entry::Command(command) => self.add_command(context, registry, index, author, command),
             Entry::Governance(governance) => self.add_governance(context, registry, index, author, governance),
             Entry::PlanChange(signed) => self.orders.add_plan_change(index, &signed.change),
+            Entry::Attachment { bytes } => {
+                let command = compute_fingerprint(&Attachment::derive_index_key(Hash::compute(bytes)));
+                // Every copy is the same file, so the first serves all authors.
+                self.fill_slot(Slot { command, kind: SlotKind::Order, owner: 0, variant: 0 }, index);
+            }
             Entry::Delivery(delivery) => {
                 let (kind, variant) = match delivery.event {
                     DeliveryEvent::Uplinked { satellite } => (SlotKind::Uplink, satellite.0.into()),
@@ -188,6 +195,11 @@ impl CommandIndex {
         self.orders.list_orders(selection, size)
     }
 
+    /// See [`ledger::Request::FindOverlappingOrders`].
+    pub fn list_overlapping_indexes(&self, query: ledger::OverlapQuery) -> io::Result<Vec<u64>> {
+        self.overlaps.list_indexes(query)
+    }
+
     /// Lists the slots of `command`, each with the index of its first entry.
     fn read_slots(&self, command: &CommandId) -> impl Iterator<Item = io::Result<(Slot, u64)>> + use<'_> {
         self.slots.read_prefix(&compute_fingerprint(command))
@@ -223,6 +235,7 @@ impl CommandIndex {
         let order = &command.order;
         let id = command.order.compute_id();
         self.orders.add_order(index, id, order);
+        self.overlaps.add_command(context, registry, index, id, command);
         let is_order = |(slot, _): (Slot, u64)| slot.kind <= SlotKind::AuthorizedOrder;
         if order.get_final_campaign_link().is_some() && !self.read_slots(&id).map_while(Result::ok).any(is_order) {
             self.orders.add_campaign_end(index);
@@ -269,6 +282,7 @@ impl CommandIndex {
         for outcome in outcomes {
             if key_status.is_some_and(|status| status != KeyStatus::Replaced) {
                 self.orders.add_outcome(outcome);
+                self.overlaps.add_outcome(outcome);
             }
             let slot = Slot {
                 command: compute_fingerprint(&outcome.command),

@@ -25,6 +25,7 @@ mod machine;
 mod operations;
 mod order_index;
 mod outcome_keys;
+mod overlap_index;
 mod prover;
 mod schedule;
 mod tables;

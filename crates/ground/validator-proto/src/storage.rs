@@ -59,6 +59,7 @@ pub trait ControlStore: Send + Sync {
     /// Returns the proof as it was stored. A client evaluates it under its own root head.
     fn read_proof(&self, index: u64) -> io::Result<Option<Box<EntryProof>>>;
     fn read_history(&self, command: &CommandId) -> io::Result<Option<CommandHistory>>;
+    fn read_overlapping_indexes(&self, query: orbital_protocol::ledger::OverlapQuery) -> io::Result<Vec<u64>>;
     fn read_control_indexes(&self, start_index: u64, max_count: usize) -> io::Result<Vec<u64>>;
     fn read_governance_indexes(&self, skip_count: usize, max_count: usize) -> io::Result<Vec<u64>>;
 }

@@ -131,6 +131,7 @@ impl From<CommandRefusal> for ApiError {
             }
             CommandRefusal::AlreadyApproved { .. }
             | CommandRefusal::CancellationRequested { .. }
+            | CommandRefusal::Conflict { .. }
             | CommandRefusal::Orphaned { .. } => create_conflict(refusal.get_reason()),
             _ => Self::from_invalid_request(&refusal),
         };

@@ -18,6 +18,7 @@ pub enum EntryKind {
     ChainLink,
     ChainHead,
     PlanChange,
+    Attachment,
 }
 
 /// An entry matches if it satisfies every field that is set.
@@ -102,6 +103,7 @@ impl Row {
             Entry::Outcome(signed) => (EntryKind::Outcome, Some(signed.outcome.satellite)),
             Entry::Governance(_) => (EntryKind::Governance, None),
             Entry::PlanChange(_) => (EntryKind::PlanChange, None),
+            Entry::Attachment { .. } => (EntryKind::Attachment, None),
             Entry::Closing => (EntryKind::Closing, None),
             Entry::ChainedOutcome(signed) => (EntryKind::Outcome, Some(signed.link.satellite)),
             Entry::ChainLink(signed) => (EntryKind::ChainLink, Some(signed.link.satellite)),

@@ -61,6 +61,10 @@ impl ControlStore for MemoryControlStore {
         self.stored.lock().commands.get_history(command)
     }
 
+    fn read_overlapping_indexes(&self, query: orbital_protocol::ledger::OverlapQuery) -> io::Result<Vec<u64>> {
+        self.stored.lock().commands.list_overlapping_indexes(query)
+    }
+
     fn read_control_indexes(&self, start_index: u64, max_count: usize) -> io::Result<Vec<u64>> {
         Ok(self.stored.lock().proofs.range(start_index..).take(max_count).map(|(index, _)| *index).collect())
     }

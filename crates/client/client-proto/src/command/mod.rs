@@ -1,8 +1,10 @@
 //! Issues commands, and reports what became of them.
 
+mod attachments;
 mod branch_orders;
 mod chains;
 mod checks;
+mod conflicts;
 mod explanation;
 mod follower;
 mod history;

@@ -32,6 +32,21 @@ impl Client {
         lookup.get_report(id)
     }
 
+    /// Does what [`Self::get_command_report`] does for each of `ids`, and omits those that it does not find.
+    pub(super) async fn list_reports(
+        &self,
+        center: NodeId,
+        ids: &[CommandId],
+    ) -> Result<Vec<CommandReport>, ClientError> {
+        if ids.is_empty() {
+            return Ok(Vec::new());
+        }
+        let mut lookup = Lookup::new(self, center)?;
+        lookup.add_commands(ids).await?;
+        lookup.derive_reports(ids).await?;
+        Ok(ids.iter().filter_map(|id| lookup.get_report(*id).ok()).collect())
+    }
+
     /// Does what [`Self::get_command_report`] does for every command of campaign `id`, and returns them in order.
     pub async fn get_campaign_reports(&self, center: NodeId, id: CommandId) -> Result<Vec<CommandReport>, ClientError> {
         let mut lookup = Lookup::new(self, center)?;
@@ -202,7 +217,12 @@ impl Client {
     /// Returns the copies, cancellations, confirmations, deliveries and outcomes of a command in the logs of `center`.
     pub(super) async fn find_command_entries(&self, center: NodeId, id: CommandId) -> Result<Listing, ClientError> {
         let is_expected = |_: &EntryLocation, leaf: &Leaf| {
-            leaf.entry.list_command_ids().contains(&id) || CommandCatalog::list_target_ids(&leaf.entry).contains(&id)
+            leaf.entry.list_command_ids().contains(&id)
+                || CommandCatalog::list_target_ids(&leaf.entry).contains(&id)
+                || leaf
+                    .entry
+                    .get_attachment()
+                    .is_some_and(|bytes| Attachment::derive_index_key(Hash::compute(bytes)) == id)
         };
         let log = self.get_session().get_current_log(center)?;
         self.collect_entries(log, Request::FindCommand { command: id }, is_expected).await

@@ -416,7 +416,7 @@ impl World {
                 }))
             }
             // The client filters by command, as it must for a faulty validator.
-            Request::FindCommand { .. } => Response::Locations(
+            Request::FindCommand { .. } | Request::FindOverlappingOrders(_) => Response::Locations(
                 (0..=validator.epoch).flat_map(|epoch| list_control_entries(LogId { center, epoch }, 0)).collect(),
             ),
             Request::ListControlEntries { log, start_index, .. } => {

@@ -73,6 +73,12 @@ pub enum CommandRefusal {
         "command {member} of the group of {command} may have run, and the satellite has not reported on it since its restart; wait for that"
     )]
     MemberUnreported { command: CommandId, member: CommandId },
+    #[error(
+        "command {command} can start at the same time as approved command {}{}; replace or cancel that, or approve with explicit consent",
+        others[0],
+        if others.len() > 1 { format!(" and {} more", others.len() - 1) } else { String::new() }
+    )]
+    Conflict { command: CommandId, others: Vec<CommandId> },
     #[error(transparent)]
     Excess(gateway::ExcessOrder),
     #[error(transparent)]
@@ -99,6 +105,7 @@ impl CommandRefusal {
                 "invalid"
             }
             Self::NotReplaceable(_) | Self::UnselectedAlternative(_) | Self::FalseGroupLink(_) => "invalid",
+            Self::Conflict { .. } => "conflict",
             Self::NoGroup(_) => "no-group",
             Self::NotApproved(_) => "not-approved",
             Self::Superseded { .. } => "superseded",

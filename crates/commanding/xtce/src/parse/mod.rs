@@ -7,13 +7,12 @@ mod schema;
 mod settings;
 mod types;
 
-pub use document::decode_file;
+pub use document::{decode_file, parse_document};
 
 use crate::encode::find_predefined_byte;
 use crate::model::{Command, DataType, Number};
 use crate::packet::Checksum;
 use crate::{Dictionary, FILE_SEPARATOR, MAX_EXPANDED_BYTES, XtceError};
-use document::parse_document;
 use itertools::Itertools;
 use settings::{SETTING_PREFIX, Settings};
 use std::collections::{BTreeMap, HashMap};

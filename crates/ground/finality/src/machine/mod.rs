@@ -203,6 +203,10 @@ impl Finality {
         self.command_index.list_orders(selection, record.map_or(0, |proof| proof.record.checkpoint.size).min(self.size))
     }
 
+    pub fn list_overlapping_indexes(&self, query: ledger::OverlapQuery) -> io::Result<Vec<u64>> {
+        self.command_index.list_overlapping_indexes(query)
+    }
+
     /// See [`CommandIndex::list_governance_indexes`].
     pub fn list_governance_indexes(&self, skip_count: usize, max_count: usize) -> io::Result<Vec<u64>> {
         self.command_index.list_governance_indexes(skip_count, max_count)

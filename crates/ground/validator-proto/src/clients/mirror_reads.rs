@@ -1,6 +1,7 @@
 //! Answers a `ClientMessage::MirrorRequest` from whatever copy of the log this validator has.
 
 use super::{reads::list_locations, *};
+use crate::ControlStore;
 use orbital_protocol::ledger::MAX_LOCATION_COUNT;
 
 impl<Reader: BranchReader> ReadPlanner<'_, Reader> {
@@ -55,6 +56,10 @@ impl<Reader: BranchReader> ReadPlanner<'_, Reader> {
                 list_logs(newest_log).try_for_each(|log| get_epoch(log).map(drop))?;
                 self.locate_entries(list_logs(newest_log), IndexQuery::Command(command))
             }
+            Request::FindOverlappingOrders(query) => {
+                list_logs(newest_log).try_for_each(|log| get_epoch(log).map(drop))?;
+                self.locate_entries(list_logs(newest_log), IndexQuery::Overlaps(query))
+            }
             Request::FindGovernance { log, skip_count } => {
                 self.locate_entries([get_epoch(log)?.log], IndexQuery::Governance { skip_count })
             }
@@ -84,6 +89,15 @@ fn read_control_copy<Reader>(
     request: Request,
 ) -> Result<Response, Refusal> {
     let get_copy = |log| view.control_stores.get(&log).ok_or(Refusal::NotReady);
+    let search_copies = |read_indexes: &dyn Fn(&dyn ControlStore) -> std::io::Result<Vec<u64>>| {
+        let mut locations = Vec::new();
+        for log in list_logs(newest_log) {
+            let indexes = read_indexes(&**get_copy(log)?).map_err(describe_storage_failure)?;
+            locations.extend(list_locations(log, &indexes));
+        }
+        locations.truncate(MAX_LOCATION_COUNT as usize);
+        Ok(Response::Locations(locations))
+    };
     let (log, indexes) = match request {
         Request::GetEntry { log, index, leaf_hash } => {
             let proof = get_copy(log)?.read_proof(index).map_err(describe_storage_failure)?;
@@ -96,14 +110,9 @@ fn read_control_copy<Reader>(
         // The client needs it to update a stored proof to its newer root head.
         Request::GetPrefixProof { .. } => return Err(Refusal::Unavailable),
         Request::FindCommand { command } => {
-            let mut locations = Vec::new();
-            for log in list_logs(newest_log) {
-                let history = get_copy(log)?.read_history(&command).map_err(describe_storage_failure)?;
-                locations.extend(list_locations(log, &history.unwrap_or_default().list_indexes()));
-            }
-            locations.truncate(MAX_LOCATION_COUNT as usize);
-            return Ok(Response::Locations(locations));
+            return search_copies(&|copy| Ok(copy.read_history(&command)?.unwrap_or_default().list_indexes()));
         }
+        Request::FindOverlappingOrders(query) => return search_copies(&|copy| copy.read_overlapping_indexes(query)),
         Request::ListControlEntries { log, start_index, max_count } => {
             (log, get_copy(log)?.read_control_indexes(start_index, max_count.min(MAX_LOCATION_COUNT) as usize))
         }

@@ -68,6 +68,7 @@ pub(crate) enum QueryKind {
 pub(crate) enum IndexQuery {
     Command(CommandId),
     Governance { skip_count: u32 },
+    Overlaps(orbital_protocol::ledger::OverlapQuery),
     Orders(orbital_protocol::ledger::OrderSelection),
 }
 

@@ -79,7 +79,8 @@ impl<Reader: BranchReader> ReadPlanner<'_, Reader> {
                 branches::list_branch_orders(get_epoch(tree.log)?, tree, start_index)
             }
             Request::GetWatermark { log } => self.get_watermark(&*get_epoch(log)?),
-            Request::FindCommand { command } => self.find_command(command),
+            Request::FindCommand { command } => self.search_logs(IndexQuery::Command(command)),
+            Request::FindOverlappingOrders(query) => self.search_logs(IndexQuery::Overlaps(query)),
             Request::FindGovernance { log, skip_count } => {
                 self.locate_entries([get_epoch(log)?.log], IndexQuery::Governance { skip_count })
             }
@@ -170,7 +171,7 @@ impl<Reader: BranchReader> ReadPlanner<'_, Reader> {
     }
 
     /// An epoch that is still being fetched delays the answer, unless a later one holds the command itself.
-    fn find_command(&mut self, command: CommandId) -> Plan {
+    fn search_logs(&mut self, query: IndexQuery) -> Plan {
         let newest_epoch = self.view.get_newest_epoch();
         // A full disk can keep a later epoch from opening.
         if self
@@ -184,7 +185,6 @@ impl<Reader: BranchReader> ReadPlanner<'_, Reader> {
             return Err(Refusal::NotReady.into());
         }
         self.require_complete_log(newest_epoch)?;
-        let query = IndexQuery::Command(command);
         let mut has_command = false;
         for epoch in self.view.list_epochs().rev() {
             let is_fetched = epoch.own_id.is_none() || !epoch.get_root_log().status.is_active();

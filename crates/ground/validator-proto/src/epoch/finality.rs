@@ -283,6 +283,10 @@ impl<Reader: BranchReader> FinalityStage<Reader> {
                 let indexes = self.machine.list_governance_indexes(skip_count as usize, MAX_LOCATION_COUNT as usize);
                 indexes.map(|indexes| ReadOutcome::Indexes(self.log, indexes, false))
             }
+            IndexQuery::Overlaps(query) => self
+                .machine
+                .list_overlapping_indexes(query)
+                .map(|indexes| ReadOutcome::Indexes(self.log, indexes, false)),
             IndexQuery::Orders(selection) => {
                 let orders = self.machine.list_indexed_orders(selection);
                 orders.map(|orders| ReadOutcome::Response(Response::IndexedOrders(orders)))

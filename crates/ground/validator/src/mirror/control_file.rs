@@ -218,6 +218,10 @@ impl ControlStore for ControlFile {
         self.read_index(|index| index.commands.get_history(command))
     }
 
+    fn read_overlapping_indexes(&self, query: orbital_protocol::ledger::OverlapQuery) -> io::Result<Vec<u64>> {
+        self.read_index(|index| index.commands.list_overlapping_indexes(query))
+    }
+
     fn read_control_indexes(&self, start_index: u64, max_count: usize) -> io::Result<Vec<u64>> {
         self.read_index(|index| index.read_offsets(start_index).take(max_count).map_ok(|(index, _)| index).collect())
     }

@@ -175,6 +175,16 @@ export interface Command extends CommandRequest {
     Partial<Record<"select" | "select_none", Permission>>;
   group: { orders: GroupOrder[] } | null;
   pending_countersigners: { name: string }[];
+  conflict_details: {
+    id: string;
+    stage: string;
+    author: string | null;
+    start_ms: number;
+    end_ms: number;
+    needs_consent: boolean;
+  }[];
+  may_have_more_conflicts: boolean;
+  attachments?: { digest: string; text: string }[];
   explanation: {
     awaited: string | null;
     is_run_unknown: boolean;

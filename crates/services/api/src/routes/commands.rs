@@ -4,6 +4,7 @@ use super::{
     Caller, Path, SharedState,
     actions::CommandActions,
     entries::CONCURRENT_READ_COUNT,
+    review::{find_conflicts, summarize_attachments},
     submissions::{IdParameter, SubmissionRequest, SubmissionResponse, submit_entries},
 };
 use crate::{
@@ -14,8 +15,8 @@ use crate::{
 use axum::{Extension, Json, extract::State};
 use futures::{FutureExt, StreamExt, stream};
 use orbital_client::{CommandProgress, CommandReport, CommandStage, CommandStatus, Explanation, UnreadLog};
-use orbital_history::{CommandCatalog, CommandRequest};
-use orbital_orders::Decoding;
+use orbital_history::{CommandCatalog, CommandRequest, Conflicts};
+use orbital_orders::{AttachmentSummary, Decoding};
 use orbital_protocol::*;
 use serde::Serialize;
 use std::{
@@ -38,6 +39,11 @@ pub(super) struct CommandBody {
     explanation: Explanation,
     cancellation_request: Option<CommandRequest>,
     pending_countersigners: Vec<orbital_history::CommandSigner>,
+    #[serde(flatten)]
+    conflicts: Conflicts,
+    /// Lists omit them.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    attachments: Option<Vec<AttachmentSummary>>,
     /// Empty unless the command is under way, and its center's gateway answers.
     #[serde(flatten)]
     progress: CommandProgress,
@@ -82,7 +88,10 @@ pub(super) async fn describe_command(state: &ServerState, caller: Caller, report
     let dependents =
         if reports[0].is_terminal { Vec::new() } else { catalog.list_dependent_commands(cancelled_id, now) };
     drop(catalog);
-    let mut body = describe_commands(state, caller, reports).await.swap_remove(0);
+    let order = reports[0].command.order.clone();
+    let (mut bodies, attachments) =
+        tokio::join!(describe_commands(state, caller, reports), summarize_attachments(state, &order));
+    let mut body = CommandBody { attachments: Some(attachments), ..bodies.swap_remove(0) };
     body.actions.add_dependents(&dependents);
     body.actions.add_group_actions(&caller.create_signer_context(state), &body.report);
     body
@@ -96,14 +105,19 @@ pub(super) async fn describe_commands(
 ) -> Vec<CommandBody> {
     let orders = Vec::from_iter(reports.iter().map(|report| &report.command.order));
     let now = state.clock.get_time();
-    let (results, (dictionaries, registry), targets) = tokio::join!(
+    let open_orders =
+        Vec::from_iter(reports.iter().map(|report| report.can_conflict(now).then_some(&report.command.order)));
+    let (conflicts, results, (dictionaries, registry), targets) = tokio::join!(
+        find_conflicts(state, &open_orders),
         forecast_reports(state, &reports, now),
         state.load_dictionaries(&orders),
         read_targets(state, &reports)
     );
     let signer = caller.create_signer_context(state);
     let get_progress = |id| results.get(&id).copied().unwrap_or_default();
-    let create_body = |report: CommandReport| CommandBody {
+    let create_body = |(report, conflicts): (CommandReport, Conflicts)| CommandBody {
+        conflicts,
+        attachments: None,
         author: report.find_author().map(|author| author.name.clone()),
         decoded: dictionaries.decode_order(&registry, &report.command.order),
         actions: CommandActions::new(&signer, &report, targets.get(&report.id)),
@@ -114,7 +128,7 @@ pub(super) async fn describe_commands(
         status: state.client.derive_status(&report, &get_progress(report.id), now),
         report,
     };
-    reports.into_iter().map(create_body).collect()
+    reports.into_iter().zip(conflicts).map(create_body).collect()
 }
 
 /// Omits the commands that depend on no gateway, and those for which none answers in time. The evidence holds

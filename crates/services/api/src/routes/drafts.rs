@@ -72,6 +72,8 @@ struct DraftBody {
     decoded: Option<Decoding>,
     #[serde(flatten)]
     progress: CommandProgress,
+    #[serde(flatten)]
+    conflicts: orbital_history::Conflicts,
 }
 
 pub(super) async fn forecast_orders(
@@ -91,7 +93,12 @@ pub(super) async fn forecast_orders(
     }
     state.client.announce_orders(center, &orders, true).await?;
     let results = state.client.forecast_orders(center, &orders, &plan, state.clock.get_time()).await?;
-    let create_body = |(order, progress): (&CommandOrder, _)| DraftBody {
+    let is_hazardous =
+        |order: &&CommandOrder| registry.hazard_table.classify_action(&order.action) == CommandClass::Hazardous;
+    let hazardous_orders = Vec::from_iter(orders.iter().map(|order| Some(*order).filter(is_hazardous)));
+    let results = results.into_iter().zip(super::review::find_conflicts(&state, &hazardous_orders).await);
+    let create_body = |(order, (progress, conflicts)): (&CommandOrder, _)| DraftBody {
+        conflicts,
         class: registry.hazard_table.classify_action(&order.action),
         decoded: dictionaries.decode_order(&registry, order),
         progress,

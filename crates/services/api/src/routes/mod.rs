@@ -13,6 +13,7 @@ mod entries;
 mod events;
 pub(crate) mod expediting;
 mod fleet;
+mod review;
 mod search;
 mod session;
 mod submissions;
@@ -117,6 +118,7 @@ pub(crate) fn create_router(state: Arc<ServerState>) -> Router {
         .route("/v1/commands", get(command_lists::list_fleet_commands))
         .route("/v1/commands/{id}", get(command_detail::get_command_detail))
         .route("/v1/commands/{id}/expediting", get(expediting::get_expediting_gain))
+        .route("/v1/attachments/{digest}", get(review::get_attachment))
         .route("/v1/blobs", post(submissions::upload_blob).layer(DefaultBodyLimit::max(MAX_IMAGE_BYTES as usize)))
         .route("/v1/centers/{center}/checkpoint", get(entries::get_checkpoint))
         .route("/v1/centers/{center}/sequence", get(submissions::get_next_sequence))

@@ -27,6 +27,12 @@ struct CenterParameter {
     center: NodeId,
 }
 
+#[derive(Deserialize)]
+struct ConsentParameter {
+    #[serde(default)]
+    allow_conflicts: bool,
+}
+
 /// The command or campaign in the path of a [`SubmissionRequest`].
 #[derive(Deserialize)]
 pub(super) struct IdParameter {
@@ -38,6 +44,7 @@ pub(super) struct SubmissionRequest {
     pub state: Arc<ServerState>,
     pub caller: Caller,
     pub signed: SignedSubmission,
+    pub allows_conflicts: bool,
 }
 
 impl FromRequest<Arc<ServerState>> for SubmissionRequest {
@@ -46,6 +53,7 @@ impl FromRequest<Arc<ServerState>> for SubmissionRequest {
     async fn from_request(mut request: Request, state: &Arc<ServerState>) -> ApiResult<Self> {
         let caller = *request.extensions().get::<Caller>().expect("the route requires a token");
         let Path(CenterParameter { center }) = request.extract_parts().await?;
+        let Query(ConsentParameter { allow_conflicts }) = request.extract_parts().await?;
         let JsonBody(SubmissionBody { submission_hex }) = request.extract().await?;
         let signed: SignedSubmission = codec::decode(&submission_hex).map_err(ApiError::from_invalid_request)?;
         let Submission { log, client, .. } = signed.submission;
@@ -70,7 +78,7 @@ impl FromRequest<Arc<ServerState>> for SubmissionRequest {
             let result = session.get_head().state.registry.check_principal_limits(caller.0, order);
             result.map_err(ApiError::from_forbidden)?;
         }
-        Ok(Self { state: Arc::clone(state), caller, signed })
+        Ok(Self { state: Arc::clone(state), caller, signed, allows_conflicts: allow_conflicts })
     }
 }
 
@@ -86,7 +94,8 @@ impl SubmissionRequest {
         let client = &self.state.client;
         let submission = &self.signed.submission;
         let check = async {
-            check.await?;
+            let (result, consent) = tokio::join!(check, self.check_conflicts());
+            result.and(consent)?;
             let commands = submission.entries.iter().filter_map(Entry::get_command);
             let new_commands = Vec::from_iter(commands.filter(|command| command.signatures.len() <= 1));
             ApiResult::Ok(client.announce_commands(self.get_center(), &new_commands).await?)

@@ -16,6 +16,7 @@ import { Status } from "../ui/Status";
 import { Time } from "../ui/Time";
 import { CampaignTable } from "./CampaignTable";
 import { CommandLink, formatSigners, STAGE_SEVERITIES, UnreadCentersAlert } from "./labels";
+import { ConflictTable } from "./ReviewNotes";
 
 const PAGE_SIZE = 5;
 
@@ -85,6 +86,7 @@ export function CampaignPanel({ id }: { id: string }): VNode {
           <StageCounts campaign={query.data} />
           <UnreadCentersAlert centers={last.command.unread_centers} />
           <CampaignTable rows={rows} />
+          <ConflictTable commands={query.data.commands} />
           <OperationButtons
             commands={query.data.commands}
             actions={query.data.actions}

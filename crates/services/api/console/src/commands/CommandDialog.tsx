@@ -26,6 +26,7 @@ import {
   UnreadCentersAlert,
 } from "./labels";
 import { OrderView, useVerifiedOrder } from "./OrderView";
+import { AttachmentList, ConflictTable } from "./ReviewNotes";
 
 /**
  * Returns a function that focuses the element that has the focus now. If that is gone by then, as the row of a command
@@ -97,6 +98,8 @@ function CommandPanel({ id }: { id: string }): VNode {
           {order && (
             <>
               <OrderView order={order} command={command} />
+              <AttachmentList order={order} command={command} />
+              <ConflictTable commands={[command]} />
               <Actions command={command} order={order} />
             </>
           )}

@@ -7,6 +7,12 @@ import { Alert } from "../ui/elements";
 
 const OBJECT_URL_LIFETIME_MS = 60_000;
 
+export function saveFile(name: string, content: Blob): void {
+  const href = URL.createObjectURL(content);
+  Object.assign(document.createElement("a"), { href, download: name }).click();
+  setTimeout(() => URL.revokeObjectURL(href), OBJECT_URL_LIFETIME_MS);
+}
+
 interface ProofButtonProps {
   center: number;
   position: string;
@@ -36,9 +42,7 @@ export function ProofButton({
       throw new Error(
         `Center ${center} returned another branch's entry at ${position}. Try again after the root has ruled.`,
       );
-    const href = URL.createObjectURL(new Blob([JSON.stringify(proof, null, 2)], { type: "application/json" }));
-    Object.assign(document.createElement("a"), { href, download: fileName }).click();
-    setTimeout(() => URL.revokeObjectURL(href), OBJECT_URL_LIFETIME_MS);
+    saveFile(fileName, new Blob([JSON.stringify(proof, null, 2)], { type: "application/json" }));
   }
   const { mutate, error } = useMutation({ mutationFn: downloadProof });
   return (

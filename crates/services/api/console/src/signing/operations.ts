@@ -50,6 +50,24 @@ function offerOperation(permission: Permission, operation: Omit<Operation, "key"
   return [{ ...operation, key, consequence: permission.text }];
 }
 
+/** An approval despite a conflict is an operation of its own, which a further conflict replaces. */
+function requireConsent(operation: Operation): Operation {
+  const unapproved = operation.commands.filter((command) => !command.is_authorized);
+  const conflicts = unapproved.flatMap((command) => command.conflict_details).filter((other) => other.needs_consent);
+  const ids = [...new Set(conflicts.map(({ id }) => id.slice(0, 12)))];
+  if (ids.length === 0) return operation;
+  return {
+    ...operation,
+    key: JSON.stringify([operation.key, ids]),
+    label: `${operation.label} despite conflicts`,
+    consequence: `${operation.consequence} You consent that it can start at the same time as ${ids.join(", ")}.`,
+    createDraft: async () => {
+      const draft = await operation.createDraft();
+      return { ...draft, path: `${draft.path}?allow_conflicts=true` };
+    },
+  };
+}
+
 function copySignatures({ command, order }: CampaignRow): SignedOrder {
   const signerIds = command.signers.flatMap((signer) => (signer.key_removed_at_ms === null ? [signer.principal] : []));
   const { signatures, sequence } = command.command;
@@ -113,7 +131,7 @@ export function listCampaignOperations(
       noun: "approval",
       commands: approvedRows.map(({ command }) => command),
       createDraft: () => Promise.resolve(draftBatch(approvedRows.map(copySignatures), `campaigns/${id}/approvals`)),
-    }),
+    }).map(requireConsent),
     ...offerOperation(cancel, {
       label: "Cancel campaign",
       noun: "cancellation",
@@ -153,7 +171,7 @@ export function listOperations({ token, principal }: Session, command: CommandDe
         const targets = await Promise.all(targetIds.map((id) => fetchJson<CommandDetail>(token, `commands/${id}`)));
         return { ...draftApproval({ command, order }), targets };
       },
-    }),
+    }).map(requireConsent),
     ...offerOperation(countersign, {
       label: "Countersign",
       noun: "approval",

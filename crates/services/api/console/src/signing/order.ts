@@ -19,6 +19,7 @@ const EXTENSION_TAGS = {
   dictionary: 133,
   campaign: 134,
   group: 136,
+  attachments: 137,
 };
 export const DEFAULT_TOLERANCE_MS = 60_000;
 
@@ -55,6 +56,12 @@ interface GroupLink {
   rivals: string[];
 }
 
+export interface Attachment {
+  name: string;
+  digest: string;
+  size: number;
+}
+
 interface OrderFields {
   nonce: string;
   satellite: number;
@@ -71,6 +78,7 @@ interface OrderFields {
   dictionary: string | null;
   campaign: CampaignLink | null;
   group: GroupLink | null;
+  attachments: Attachment[];
   action: Action;
 }
 
@@ -104,6 +112,7 @@ export async function decodeOrder(bytes: Bytes): Promise<Order> {
     dictionary: reader.consumeTag(EXTENSION_TAGS.dictionary) ? reader.readHex(32) : null,
     campaign: reader.consumeTag(EXTENSION_TAGS.campaign) ? readCampaignLink(reader) : null,
     group: reader.consumeTag(EXTENSION_TAGS.group) ? readGroupLink(reader) : null,
+    attachments: reader.consumeTag(EXTENSION_TAGS.attachments) ? readAttachments(reader) : [],
     action: readAction(reader),
   };
   reader.checkEnd();
@@ -243,6 +252,13 @@ const readCampaignLink = (reader: ByteReader): CampaignLink => ({
   commandCount: reader.readInteger(2),
   previous: reader.readOption(() => reader.readHex(32)),
 });
+
+function readAttachments(reader: ByteReader): Attachment[] {
+  const attachments = [];
+  for (let count = reader.readInteger(4); count > 0; count -= 1)
+    attachments.push({ name: reader.readString(), digest: reader.readHex(32), size: reader.readInteger(4) });
+  return attachments;
+}
 
 function readGroupLink(reader: ByteReader): GroupLink {
   function readMember(): string {

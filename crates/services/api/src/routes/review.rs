@@ -1,0 +1,67 @@
+//! What an approver sees beside an order: its conflicts and its attachments. An approval despite a conflict needs consent.
+
+use super::{Path, SharedState, commands::GATEWAY_TIMEOUT, entries::ProvenEntryBody, submissions::SubmissionRequest};
+use crate::{
+    error::{ApiError, ApiResult},
+    state::ServerState,
+};
+use axum::{Json, extract::State};
+use futures::future::join_all;
+use orbital_history::{ConflictFinder, Conflicts};
+use orbital_orders::AttachmentSummary;
+use orbital_protocol::*;
+use std::collections::BTreeSet;
+use tokio::time::timeout;
+
+/// Returns the conflicts of each of `orders` in the server's catalog. `None` stands for an order that can have none.
+pub(super) async fn find_conflicts(state: &ServerState, orders: &[Option<&CommandOrder>]) -> Vec<Conflicts> {
+    let satellites = BTreeSet::from_iter(orders.iter().flatten().map(|order| order.satellite));
+    if satellites.is_empty() {
+        return vec![Conflicts::default(); orders.len()];
+    }
+    let unread_logs = state.commands.read_logs(GATEWAY_TIMEOUT).await;
+    let catalog = state.commands.lock_catalog().await;
+    let reports = catalog.list_reports().filter(|report| satellites.contains(&report.command.order.satellite));
+    let is_complete = unread_logs.is_empty() && catalog.get_evictions().is_empty();
+    let finder = ConflictFinder::new(reports, state.clock.get_time(), is_complete);
+    orders.iter().map(|order| order.map(|order| finder.find_conflicts(order)).unwrap_or_default()).collect()
+}
+
+pub(super) async fn summarize_attachments(state: &ServerState, order: &CommandOrder) -> Vec<AttachmentSummary> {
+    let summarize_file = async |attachment: &Attachment| {
+        let proven =
+            timeout(GATEWAY_TIMEOUT, state.client.find_attachment(attachment.content.digest)).await.ok().flatten();
+        AttachmentSummary::new(attachment, proven.as_ref().and_then(|proven| proven.entry.leaf.entry.get_attachment()))
+    };
+    join_all(order.list_attachments().iter().take(MAX_ATTACHMENT_COUNT).map(summarize_file)).await
+}
+
+pub(super) async fn get_attachment(
+    State(state): SharedState,
+    Path(digest): Path<Hash>,
+) -> ApiResult<Json<ProvenEntryBody>> {
+    let create_error = || ApiError::from_not_found(format!("no center that answers has attachment {digest}"));
+    Ok(Json(ProvenEntryBody::new(state.client.find_attachment(digest).await.ok_or_else(create_error)?)))
+}
+
+impl SubmissionRequest {
+    /// Fails if the submission has the first approval of a command whose conflicts need consent, and the request has none.
+    pub async fn check_conflicts(&self) -> ApiResult<()> {
+        let registry = &self.state.client.get_session().get_head().state.registry;
+        let commands = self.signed.submission.entries.iter().filter_map(Entry::get_command);
+        let mut orders =
+            Vec::from_iter(commands.filter(|command| command.signatures.len() > 1).map(|command| &command.order));
+        orders.retain(|order| registry.hazard_table.classify_action(&order.action) == CommandClass::Hazardous);
+        if self.allows_conflicts || orders.is_empty() {
+            return Ok(());
+        }
+        let results = find_conflicts(&self.state, &Vec::from_iter(orders.iter().copied().map(Some))).await;
+        let catalog = self.state.commands.lock_catalog().await;
+        for (id, conflicts) in orders.iter().map(|order| order.compute_id()).zip(results) {
+            if catalog.get_report(id).is_none_or(|report| !report.was_approved()) {
+                conflicts.check_approval(id)?;
+            }
+        }
+        Ok(())
+    }
+}

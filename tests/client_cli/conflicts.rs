@@ -1,0 +1,42 @@
+//! Conflicts, consent and attachments on the command line.
+
+use super::{TestCluster, get_error, get_stdout};
+use serde_json::json;
+
+const CDM: &str = "\u{feff}CCSDS_CDM_VERS = 1.0\r\nTCA = 2031-05-04T12:00:00.000\r\nMISS_DISTANCE = 55 [m]\r\n";
+
+#[test]
+fn show_conflict_and_conjunction_and_approve_only_with_consent() {
+    let cluster = TestCluster::create_with_passes(2);
+    get_stdout(cluster.run_orbital("cluster up --only validator,gateway"));
+    let burn = "--satellite 3 --apid 0x100 --data 01 --valid-for 25d --tolerance 1d";
+    let first = cluster.approve_new_command(&format!("{burn} --execute-at +20d"));
+    assert_eq!(cluster.run_json(&format!("command issue {burn} --execute-at +10d"))["conflicts"], json!([]));
+
+    cluster.write_file("warning.cdm", CDM);
+    let issue = format!("command issue {burn} --execute-at +20d --attach warning.cdm --center 1002 --as operator-2");
+    let [draft, second] = [format!("{issue} --dry-run"), issue].map(|arguments| cluster.run_json(&arguments));
+    for report in [&draft, &second] {
+        assert_eq!((&report["conflicts"], &report["may_have_more_conflicts"]), (&json!([first]), &json!(false)));
+        assert_eq!(report["attachments"][0]["conjunction"]["miss_distance_m"], 55.0);
+    }
+    let second = second["id"].as_str().unwrap();
+    let text = get_stdout(cluster.run_client(&format!("command status {second}")));
+    assert!(text.contains(&first) && text.contains("closest approach at 2031-05-04T12:00:00Z"), "{text}");
+    let error = get_error(cluster.run_client(&format!("command approve {second}")));
+    assert!(error.contains(&first) && error.contains("--allow-conflicts"), "{error}");
+    assert_eq!(cluster.run_json(&format!("command approve {second} --allow-conflicts"))["is_authorized"], true);
+    assert_eq!(cluster.run_json(&format!("command status {first}"))["conflicts"], json!([second]));
+
+    let save = format!("command attachments {second} --output-directory saved");
+    cluster.run_json(&save);
+    assert_eq!(std::fs::read_to_string(cluster.directory.path().join("saved/warning.cdm")).unwrap(), CDM);
+    let text = get_stdout(cluster.run_orbital("verify saved/warning.cdm.proof.json --genesis cluster/genesis.json"));
+    assert!(text.contains("miss distance 55 m"), "{text}");
+    assert!(get_error(cluster.run_client(&save)).contains("cannot create"));
+    cluster.write_file("large.pdf", vec![0; 64_001]);
+    assert!(
+        get_error(cluster.run_client(&format!("command issue {burn} --execute-at +1d --attach large.pdf")))
+            .contains("64001 bytes")
+    );
+}
