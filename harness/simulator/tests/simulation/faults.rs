@@ -345,8 +345,11 @@ fn list_every_control_entry_of_a_destroyed_center_while_its_mirror_is_rebuilt() 
 }
 
 /// In the first two, over a third of the satellites are wiped while the committee changes. In the third, a witnessed proof
-/// precedes the first final head, and in the fourth a fork orphans only an approval.
+/// precedes the first final head, in the fourth a fork orphans only an approval, and in the last a burn's block is abandoned during its uplink.
 #[test]
 fn keep_promises_on_fork_seeds_that_have_failed() {
-    assert_seeds_pass_in_mode([100_001_947, 100_005_182, 100_002_550, 100_002_564], FinalityMode::Endorsed);
+    assert_seeds_pass_in_mode(
+        [100_001_947, 100_005_182, 100_002_550, 100_002_564, 100_011_022],
+        FinalityMode::Endorsed,
+    );
 }
