@@ -7,7 +7,7 @@ use rand::RngExt;
 use rand::rngs::SmallRng;
 
 /// The share of the moves that book an uplink for an open command.
-const COMMAND_MOVE_PERCENT: u32 = 12;
+const COMMAND_MOVE_PERCENT: u32 = 20;
 
 /// The cost of a schedule.
 pub(super) struct Objective {

@@ -19,9 +19,11 @@ const EXCESS_COST: f64 = 1e6;
 const SHORTFALL_COST: f64 = 1e4;
 /// The prices of the last spare ground pass and crosslink, which keep a few in reserve. A crosslink can rarely replace
 /// a missed pass in time, because its satellites must first learn of it.
-const LAST_PASS_PRICES: [f64; 2] = [20.0, 8.0];
-/// A spare pass is free beyond this many times the extra passes of a day.
-const MAX_PRICED_DAY_COUNT: f64 = 12.0;
+const LAST_PASS_PRICES: [f64; 2] = [55.0, 18.0];
+/// The price falls by a factor of e with each such share of the extra passes of a day that is spare.
+const RESERVE_SHARE: f64 = 0.7;
+/// A spare pass is free beyond this many such shares.
+const MAX_PRICED_SHARE_COUNT: f64 = 12.0;
 
 /// A set of passes that has a limit.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -143,10 +145,10 @@ impl FleetLimit {
     }
 }
 
-/// The price of a pass falls from `last_price` by a factor of e with each `daily_extra_count` of spare passes.
-fn list_reserve_costs(last_price: f64, daily_extra_count: f64) -> Vec<f64> {
-    let compute_cost = |count: u32| last_price * daily_extra_count * (-f64::from(count) / daily_extra_count).exp();
-    (0..(MAX_PRICED_DAY_COUNT * daily_extra_count) as u32).map(compute_cost).collect()
+/// The price of a pass falls from `last_price` by a factor of e with each `scale_count` of spare passes.
+fn list_reserve_costs(last_price: f64, scale_count: f64) -> Vec<f64> {
+    let compute_cost = |count: u32| last_price * scale_count * (-f64::from(count) / scale_count).exp();
+    (0..(MAX_PRICED_SHARE_COUNT * scale_count) as u32).map(compute_cost).collect()
 }
 
 impl Limits {
@@ -217,7 +219,7 @@ impl Step<'_> {
             let last_price = LAST_PASS_PRICES[usize::from(account == Account::Crosslinks)];
             FleetLimit {
                 spare_counts: hours.clone().map(count_spare_passes).collect(),
-                reserve_costs: list_reserve_costs(last_price, (EXTRA_SHARE * daily_count).max(1.0)),
+                reserve_costs: list_reserve_costs(last_price, (RESERVE_SHARE * EXTRA_SHARE * daily_count).max(1.0)),
             }
         };
         let create_satellite_limit = |&satellite: &NodeId| {

@@ -23,7 +23,7 @@ const REBOOKING_GRID_POINT_COUNT: f32 = 12.0;
 /// The grid gives the end of a command's second sweep, which a deadline needs precisely.
 const MAX_DEADLINE_GRID_STEP_MS: u64 = 15 * 60_000;
 /// Rebooking replaces a missed vote in time, unless it is in this last share of its sweep.
-const IRREPLACEABLE_SHARE: f32 = 0.4;
+const IRREPLACEABLE_SHARE: f32 = 0.5;
 /// A proof that comes this many sweeps before the ideal time, as that of a cancellation does, starts the second leg earlier.
 const EARLY_PROOF_SWEEP_COUNT: f32 = 0.25;
 
@@ -45,8 +45,13 @@ impl SearchPeriod {
 
 impl Step<'_> {
     pub fn create_cost_model(&self, schedule: &Schedule<'_>, period: &SearchPeriod, goal: Goal) -> CostModel {
-        let open_commands = if goal == Goal::Renewal { Vec::new() } else { self.list_deliverable_commands() };
-        let has_deadline = open_commands.iter().any(|command| command.deadline <= period.all.end);
+        let open_commands = match goal {
+            Goal::Renewal => Vec::new(),
+            Goal::Deadlines(_) => self.list_deliverable_commands(),
+            Goal::Review | Goal::Rebooking | Goal::Rebalancing => self.list_open_commands(),
+        };
+        let has_deadline =
+            open_commands.iter().any(|command| command.deadline <= period.all.end && !self.is_target_down(command));
         let min_probability = if has_deadline { MIN_MISS_PROBABILITY_BEFORE_DEADLINE } else { MIN_MISS_PROBABILITY };
         let miss_probability = self.health.miss_probability.max(min_probability);
         let quorum_size = self.health.quorum.size;
@@ -81,12 +86,23 @@ impl Step<'_> {
 
     /// Lists by deadline the commands that are not late yet, and whose target is not down.
     pub fn list_deliverable_commands(&self) -> Vec<&OpenCommand> {
-        let is_deliverable = |command: &&OpenCommand| {
+        let mut commands = self.list_open_commands();
+        commands.retain(|command| !self.is_target_down(command));
+        commands
+    }
+
+    fn is_target_down(&self, command: &OpenCommand) -> bool {
+        self.down_nodes.contains(&command.target)
+    }
+
+    /// Also lists those whose target is down, while they lack their proof.
+    fn list_open_commands(&self) -> Vec<&OpenCommand> {
+        let is_open = |command: &&OpenCommand| {
             command.deadline > self.input.now
                 && self.health.satellites.contains_key(&command.target)
-                && !self.down_nodes.contains(&command.target)
+                && !(self.is_target_down(command) && command.progress.is_final)
         };
-        let mut commands = Vec::from_iter(self.input.commands.iter().filter(is_deliverable));
+        let mut commands = Vec::from_iter(self.input.commands.iter().filter(is_open));
         commands.sort_by_key(|command| (command.deadline, command.logged_at, command.target));
         commands
     }
@@ -154,7 +170,8 @@ impl Step<'_> {
             };
             let deadline = MissionTime(command.deadline.0.saturating_sub(TRANSFER_MARGIN_MS));
             let deadline_s = if deadline <= period.all.end { period.convert_time(deadline) } else { f32::INFINITY };
-            models.push(CommandModel { target: target as u16, proof, ideal_proof_s, deadline_s });
+            let is_target_down = self.is_target_down(command);
+            models.push(CommandModel { target: target as u16, proof, ideal_proof_s, deadline_s, is_target_down });
         }
         (groups, models)
     }

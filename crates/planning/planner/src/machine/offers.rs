@@ -1,7 +1,6 @@
 //! The uplinks that the planner would book for a command that is logged soon, so that a dry run can count them.
 
 use super::step::Step;
-use super::wait_cost::LONG_LEG_SWEEP_COUNT;
 use orbital_contact_plan::{OFFER_LIFETIME_MS, Pass, UplinkOffer};
 use orbital_protocol::NodeId;
 use std::collections::BTreeMap;
@@ -18,7 +17,7 @@ impl Step<'_> {
         let add_sweeps = |count: f32| self.input.now.add_ms((count * self.ideal.proof_s * 1000.0) as u64);
         let phase_count = self.input.phase_count as f32;
         let proof_time = add_sweeps(phase_count).add_ms(OFFER_LIFETIME_MS / 2);
-        let long_leg_time = add_sweeps(phase_count + LONG_LEG_SWEEP_COUNT);
+        let long_leg_time = add_sweeps(phase_count + self.ideal.long_leg_sweep_count);
         let mut candidates = BTreeMap::<NodeId, Vec<Pass>>::new();
         for pass in self.list_bookable_passes(proof_time..long_leg_time.add_ms(self.get_reach_ms())) {
             if !pass.is_crosslink() && !self.has_down_node(&pass) {

@@ -91,11 +91,12 @@ impl Step<'_> {
         let [last, first] = [attempt_times.first(), attempt_times.last()].map(|time| time.copied().unwrap_or_default());
         let max_interval_ms =
             if node.is_center() { MAX_STATION_PROBE_INTERVAL_MS } else { MAX_SATELLITE_PROBE_INTERVAL_MS };
-        let due_time = last.add_ms((last.get_ms_since(first) / 2).min(max_interval_ms));
-        // Two or three misses in a row are often chance, so the probe of a command's target may displace a pass
-        // that its satellite has beyond its minimum.
+        // Two or three misses in a row are often chance, so the probe of a command's target is due at once, and may
+        // displace a pass that its satellite has beyond its minimum.
         let may_displace = attempt_times.len() <= MAX_CHANCE_MISS_COUNT
             && self.input.commands.iter().any(|command| command.target == node);
+        let interval_ms = if may_displace { 0 } else { (last.get_ms_since(first) / 2).min(max_interval_ms) };
+        let due_time = last.add_ms(interval_ms);
         let limits = may_displace.then(|| self.create_rebooking_limits(period.end));
         let is_displaceable = |other: Pass| {
             let victim = self.fleet.get_index(other.satellite);

@@ -25,10 +25,10 @@ const MAX_LATE_PROBABILITY: f32 = 0.005;
 /// A search of a large fleet makes fewer moves per pass, so that it takes a fraction of a second. Only a renewal makes more.
 const MAX_MOVE_COUNT: u64 = 60_000;
 const MAX_RENEWAL_MOVE_COUNT: u64 = 3_000_000;
-/// A booking or cancellation must gain this much. Half of it changes 40% more passes, and shortens waits by 1% at most.
+/// A booking or cancellation must gain this much. Half of it changes 35% more passes, and shortens waits by 1% at most.
 const CHANGE_COST: f64 = 0.8;
 /// [`Objective::crowding_cost`] times the number of satellites.
-const CROWDING_COST: f64 = 4.0;
+const CROWDING_COST: f64 = 16.0;
 
 pub(super) struct Step<'a> {
     pub input: &'a PlannerInput<'a>,
@@ -130,7 +130,9 @@ impl<'a> Step<'a> {
     pub fn get_search_period(&self) -> Range<MissionTime> {
         let start = self.get_rebooking_period().start;
         let further_sweep_ms = ((self.input.phase_count - 1) as f32 * self.ideal.proof_s * 1000.0) as u64;
-        start..start.add_ms(self.get_reach_ms() * 11 / 10 + further_sweep_ms.min(self.get_reach_ms() / 2))
+        // The moves of a large fleet's search are limited, and would be spread over more passes.
+        let reach_percent = if self.input.registry.committee.is_large() { 110 } else { 150 };
+        start..start.add_ms(self.get_reach_ms() * reach_percent / 100 + further_sweep_ms.min(self.get_reach_ms() / 2))
     }
 
     /// Returns the starts of the passes that an outage or a deadline may change.
@@ -194,11 +196,11 @@ impl<'a> Step<'a> {
                 BookingReason::Deadline
             }
             Goal::Review => {
-                annealer.run_moves((move_count / 8).min(MAX_MOVE_COUNT / 2), [0.4, 0.02]);
+                annealer.run_moves((move_count / 8).min(MAX_MOVE_COUNT / 2), [0.6, 0.02]);
                 BookingReason::Rebooking
             }
             Goal::Rebooking | Goal::Rebalancing => {
-                annealer.run_moves((move_count / 2).min(MAX_MOVE_COUNT), [0.6, 0.02]);
+                annealer.run_moves((move_count / 2).min(MAX_MOVE_COUNT), [0.9, 0.02]);
                 BookingReason::Rebooking
             }
         };

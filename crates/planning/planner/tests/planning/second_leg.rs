@@ -91,3 +91,25 @@ fn meet_deadlines_of_storm_on_skewed_targets() {
     assert!(count_late(commands.iter().map(|command| fleet.compute_arrivals(&topology, command)).collect()) > 0);
     assert_eq!(count_late(deliver_commands(&mut fleet, &commands)), 0);
 }
+
+#[test]
+fn prove_commands_of_a_target_that_is_down_as_soon_as_those_of_others() {
+    let sum_waits_ms = |is_known: bool| -> u64 {
+        let sum_seed = |seed| {
+            let mut fleet = create_fleet(seed, 1);
+            fleet.is_failing = Box::new(|pass| pass.has_node(NodeId(3)));
+            let other_commands = (0..12).map(|index| create_command(4 + index % 8, (12 + u64::from(index)) * HOUR_MS));
+            let commands = Vec::from_iter((12..24).map(|hour| create_command(3, hour * HOUR_MS + HOUR_MS / 2)));
+            fleet.commands = other_commands.chain(commands.iter().filter(|_| is_known).cloned()).collect();
+            fleet.run_until(MissionTime(30 * HOUR_MS));
+            let topology = fleet.create_topology();
+            let waits_ms = commands
+                .iter()
+                .map(|command| fleet.compute_arrivals(&topology, command)[0].get_ms_since(command.logged_at));
+            waits_ms.sum::<u64>()
+        };
+        sum_seed(1) + sum_seed(2)
+    };
+    let [known_ms, unknown_ms] = [true, false].map(sum_waits_ms);
+    assert!(100 * known_ms < 97 * unknown_ms, "{known_ms} ms, and {unknown_ms} ms if the planner does not know them");
+}

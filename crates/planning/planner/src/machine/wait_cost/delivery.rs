@@ -7,13 +7,15 @@ use crate::search::Problem;
 
 /// The cost of a missed deadline, so that a pass is worth booking for 0.2% of probability.
 pub(in crate::machine) const LATE_COST: f32 = 500.0;
-/// A second leg is long once it lasts this many sweeps.
-pub(in crate::machine) const LONG_LEG_SWEEP_COUNT: f32 = 0.85;
+/// The factor of [`LATE_COST`] beside the costs of waits, so that a search gives up no deadline for them.
+const LATE_COST_FACTOR: f32 = 4.0;
 /// The cost of a second leg per sweep, which moves an uplink close to the proof if that costs no pass.
-const LEG_COST: f32 = 2.0;
-/// The further cost per sweep of a long one, which pays for a backup pass. It is reached within [`LONG_LEG_RAMP`] sweeps.
-const LONG_LEG_COST: f32 = 200.0;
-const LONG_LEG_RAMP: f32 = 0.25;
+const LEG_COST: f32 = 5.0;
+/// The further cost of a long one, which pays for a backup pass. It rises to this value within [`LONG_LEG_RAMP`] sweeps.
+const LONG_LEG_COST: f32 = 140.0;
+const LONG_LEG_RAMP: f32 = 0.35;
+/// The further cost per sweep from then on.
+const OVERDUE_LEG_COST: f32 = 120.0;
 /// The probability that a later search replaces a missed uplink by the next opportunity.
 const REPLACEMENT_PROBABILITY: f32 = 0.95;
 /// A proof that is expected less than this before an uplink's cutoff may miss it.
@@ -27,6 +29,8 @@ pub(in crate::machine) struct CommandModel {
     pub ideal_proof_s: f32,
     /// The last start of an uplink that delivers it in time.
     pub deadline_s: f32,
+    /// It then needs only its proof, so that it can go up as soon as the target returns.
+    pub is_target_down: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -124,12 +128,18 @@ impl DeliveryCost {
 }
 
 fn compute_arrival_cost(model: &CostModel, command: &CommandModel, time_s: f32) -> f32 {
+    if command.is_target_down {
+        return 0.0;
+    }
     let late_cost = if time_s > command.deadline_s { LATE_COST } else { 0.0 };
     if model.terms != Terms::Waits {
         return late_cost;
     }
     let sweep_count = (time_s - command.ideal_proof_s) / model.ideal.proof_s;
-    let excess = (sweep_count - LONG_LEG_SWEEP_COUNT).max(0.0);
-    let ramp = excess.min(LONG_LEG_RAMP);
-    late_cost + LEG_COST * sweep_count.max(0.0) + LONG_LEG_COST * (excess - ramp + ramp * ramp / (2.0 * LONG_LEG_RAMP))
+    let excess = (sweep_count - model.ideal.long_leg_sweep_count).max(0.0);
+    let share = (excess / LONG_LEG_RAMP).min(1.0);
+    LATE_COST_FACTOR * late_cost
+        + LEG_COST * sweep_count.max(0.0)
+        + LONG_LEG_COST * share * share * (3.0 - 2.0 * share)
+        + OVERDUE_LEG_COST * (excess - LONG_LEG_RAMP).max(0.0)
 }

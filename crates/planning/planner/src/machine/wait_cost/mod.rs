@@ -2,14 +2,14 @@
 //!
 //! Each group of open commands has a [`Sweep`], and so has each point of a grid of possible submissions. A move changes
 //! the uplinks of a few satellites. That edits one vote in some sweeps, and the second leg of those satellites' commands.
-//! The unit of every cost is about the value of one pass.
+//! A pass has a price of about 10.
 
 mod delivery;
 mod model;
 mod sweep;
 mod uplinks;
 
-pub(super) use delivery::{CommandModel, LATE_COST, LONG_LEG_SWEEP_COUNT, Proof};
+pub(super) use delivery::{CommandModel, LATE_COST, Proof};
 pub(super) use model::{CostModel, IdealWaits, Terms, VoteGroup};
 pub(super) use uplinks::{LinkModel, convert_to_seconds};
 
@@ -21,9 +21,9 @@ use uplinks::{Uplink, find_vote};
 /// The cost of each vote that a command lacks at its target's last uplink in time.
 const LATE_VOTE_COST: f32 = 4.0;
 /// The weight of an open command's wait for its proof.
-const COMMAND_WEIGHT: f32 = 20.0;
+const COMMAND_WEIGHT: f32 = 45.0;
 /// The weight of the possible submissions between two passes.
-const GRID_WEIGHT: f32 = 3.0;
+const GRID_WEIGHT: f32 = 4.5;
 /// The weight of the possible commands' second legs, which keeps each satellite's exchanges evenly spaced.
 const GAP_WEIGHT: f32 = 0.5;
 
@@ -69,8 +69,8 @@ pub(super) struct WaitCost {
 /// longest waits, and the linear end keeps one command from taking every pass.
 #[inline(always)]
 fn compute_proof_cost(ratio: f32) -> f32 {
-    const EXPONENT: i32 = 32;
-    const MAX_CONVEX_RATIO: f32 = 1.08;
+    const EXPONENT: i32 = 36;
+    const MAX_CONVEX_RATIO: f32 = 1.1;
     let convex = ratio.clamp(0.25, MAX_CONVEX_RATIO);
     convex.powi(EXPONENT) * (convex / (EXPONENT + 1) as f32 + (ratio - convex))
 }

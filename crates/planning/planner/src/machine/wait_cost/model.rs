@@ -5,8 +5,11 @@ use std::ops::Range;
 
 /// [`IdealWaits::usual_proof_s`] over the ideal sweep without crosslinks, and its growth with their share of the passes. A relayed
 /// exchange is shorter than a ground pass, and fails twice as often.
-const USUAL_PROOF_RATIO: f32 = 0.97;
+const USUAL_PROOF_RATIO: f32 = 0.985;
 const USUAL_PROOF_RATIO_PER_CROSSLINK_SHARE: f32 = 0.3;
+/// The same for [`IdealWaits::long_leg_sweep_count`]. Crosslinks reach a target between its ground passes.
+const LONG_LEG_SWEEP_COUNT: f32 = 1.0;
+const LONG_LEG_SWEEP_COUNT_PER_CROSSLINK_SHARE: f32 = -0.45;
 
 /// The waits of a schedule whose passes are evenly spaced and serve the satellites in turn.
 #[derive(Clone, Copy, Debug)]
@@ -16,6 +19,8 @@ pub(in crate::machine) struct IdealWaits {
     pub proof_s: f32,
     /// A sweep that is this long is worth about a pass more.
     pub usual_proof_s: f32,
+    /// A second leg is long once it lasts this many sweeps.
+    pub long_leg_sweep_count: f32,
     /// The longest wait until a command is on board.
     pub on_board_s: f32,
 }
@@ -29,6 +34,8 @@ impl IdealWaits {
             proof_s,
             usual_proof_s: proof_s
                 * (USUAL_PROOF_RATIO + USUAL_PROOF_RATIO_PER_CROSSLINK_SHARE * crosslink_share as f32),
+            long_leg_sweep_count: LONG_LEG_SWEEP_COUNT
+                + LONG_LEG_SWEEP_COUNT_PER_CROSSLINK_SHARE * crosslink_share as f32,
             on_board_s: proof_s + pass_interval_s * satellite_count as f32,
         }
     }
