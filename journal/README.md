@@ -116,7 +116,7 @@ were not measured with it.
 | | [exclusion-groups](exclusion-groups.md) | Replacements and late decisions through one record on board |
 | | [command-sequences](command-sequences.md) | One signature and one proof for many commands, which stay single entries |
 | | [head-proofs](head-proofs.md) | A gateway extends each path to the head on board, and sends no certificate |
-| | [pass-bytes](pass-bytes.md) | Which satellites carry others' data, and how far apart a large fleet's blocks are |
+| | [pass-bytes](pass-bytes.md) | Which satellites carry others' data, and what a large fleet's blocks cost in bytes and CPU time |
 | | [cancellation-admission](cancellation-admission.md) | Validators bound open cancellations, so that no node evicts one |
 | | [status-from-positive-facts](status-from-positive-facts.md) | One function for the status, checked against what ran |
 | Checks | [simulator](simulator.md) | Production code on virtual time, and what random seeds found |
