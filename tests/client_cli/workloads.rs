@@ -2,7 +2,8 @@
 
 use super::{TestCluster, create_command, get_error, get_stdout};
 use orbital_cluster::{Cluster, wait_until};
-use orbital_protocol::{NodeId, ValidatorId};
+use orbital_protocol::{LogId, NodeId, ValidatorId};
+use orbital_storage::{Directory, LogReader};
 use orbital_workload::{LoadGenerator, ReplicaSelection, Workload, WorkloadReport, copy_directory};
 use rustix::process::{Pid, Signal, kill_process};
 use std::fs;
@@ -62,6 +63,22 @@ fn lose_nothing_when_the_leader_is_killed_paused_or_isolated() {
     assert!((9_000..9_016).contains(&report.acknowledged_count), "{}", report.acknowledged_count);
     assert_eq!((report.fault_stalls_ms.len(), report.min_replica_count), (3, Some(7)));
     assert!(report.read_count > 0 && report.validator_cpu_s > 0.0 && report.disk_bytes_per_entry > 32.0);
+}
+
+#[test]
+fn start_load_after_the_history() {
+    let directory = tempfile::tempdir().unwrap();
+    let text = format_workload(2, 200, "[history]\nentry_count = 50_000\n");
+    let report = run_workload(directory.path(), &text, " --no-root --keep-directory cluster");
+    assert!((400..416).contains(&report.acknowledged_count), "{}", report.acknowledged_count);
+    assert_eq!((report.min_replica_count, report.failed_read_count), (Some(7), 0));
+    let cluster = Cluster::open_directory(&directory.path().join("cluster")).unwrap();
+    let log = LogId { center: NodeId::FIRST_CENTER, epoch: 0 };
+    for data_directory in ReplicaSelection::select_stored(&cluster).data_directories.values() {
+        let log_directory = Directory::open(orbital_validator::get_log_directory(data_directory, log)).unwrap();
+        let size = LogReader::open_read_only(&log_directory).unwrap().unwrap().compute_checkpoint().size;
+        assert!(size >= 50_400, "{size}");
+    }
 }
 
 #[test]

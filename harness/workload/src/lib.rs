@@ -24,6 +24,7 @@ mod disk;
 mod entries;
 mod faults;
 mod generator;
+mod history;
 mod network;
 mod pacing;
 mod proxy;
@@ -48,5 +49,7 @@ pub use replicas::ReplicaSelection;
 pub use report::{ClientGroupReport, IntervalReport, LatencySummary, WorkloadReport};
 pub use run::{LocalOptions, run_local_workload, run_remote_workload};
 pub use schedule::{Arrival, ArrivalSchedule, ShapeSampler, SubmissionShape, create_rng};
-pub use specification::{Burst, EntryKind, EntryMix, Fault, FaultKind, FaultTarget, NetworkConditions, Workload};
+pub use specification::{
+    Burst, EntryKind, EntryMix, Fault, FaultKind, FaultTarget, History, NetworkConditions, Workload,
+};
 pub use usage::ProcessUsage;

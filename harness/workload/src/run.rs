@@ -5,7 +5,7 @@ use crate::generator::{LoadGenerator, LoadProgress};
 use crate::network::EmulatedNetwork;
 use crate::replicas::ReplicaSelection;
 use crate::report::WorkloadReport;
-use crate::specification::{NetworkConditions, Workload};
+use crate::specification::{History, NetworkConditions, Workload};
 use crate::usage::ProcessUsage;
 use orbital_cluster::{Cluster, ClusterOptions, ProcessId, Supervisor, TemporaryDirectory, create_cluster};
 use orbital_config::{ConfigFile, ValidatorConfig};
@@ -44,7 +44,10 @@ pub fn run_local_workload(
     cluster_options.spec.parameters.anchor_interval_ms = ANCHOR_INTERVAL_MS;
     cluster_options.spec.finality = options.finality;
     workload.add_principals(&mut cluster_options.spec);
+    let history = workload.history;
+    cluster_options.archive = history.retained_bytes.map(|_| directory.join("archive").display().to_string());
     let cluster = create_cluster(directory, &cluster_options)?;
+    history.configure_retention(&cluster)?;
     if !options.has_mirrors {
         for id in cluster.get_process_ids().into_iter().filter(|id| matches!(id, ProcessId::Validator { .. })) {
             ValidatorConfig::update_file(&cluster.get_config_path(id), |config| config.mirror.enabled = false)?;
@@ -54,6 +57,7 @@ pub fn run_local_workload(
     let mut supervisor = Supervisor::new(&cluster, &options.executable);
     supervisor.start_processes(|id| options.has_root && !matches!(id, ProcessId::Validator { .. }))?;
     let mut injector = FaultInjector::start_validators(workload, &cluster, &mut supervisor, &network)?;
+    history.fill_logs(workload, &cluster, directory)?;
 
     let mut generator = LoadGenerator::connect_clients(workload, &cluster, Some(&network.client_addresses))?;
     let initial_cpu_s = read_own_cpu_s();
@@ -88,8 +92,10 @@ pub fn run_remote_workload(
     show_progress: &(dyn Fn(LoadProgress) + Sync),
 ) -> anyhow::Result<WorkloadReport> {
     anyhow::ensure!(
-        workload.faults.is_empty() && workload.network == NetworkConditions::default(),
-        "[[fault]] and [network] tables need a cluster that the workload starts itself"
+        workload.faults.is_empty()
+            && workload.network == NetworkConditions::default()
+            && workload.history == History::default(),
+        "[[fault]], [network] and [history] tables need a cluster that the workload starts itself"
     );
     let mut generator = LoadGenerator::connect_clients(workload, cluster, None)?;
     let initial_cpu_s = read_own_cpu_s();

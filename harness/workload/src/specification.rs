@@ -50,6 +50,8 @@ pub struct Workload {
     pub hazardous_rate: f64,
     #[serde(default)]
     pub network: NetworkConditions,
+    #[serde(default)]
+    pub history: History,
     #[serde(rename = "entry")]
     pub entries: Vec<EntryMix>,
     #[serde(default, rename = "burst")]
@@ -78,6 +80,15 @@ pub struct NetworkConditions {
     pub delay_ms: f64,
     /// The cap on all that one validator sends to the others.
     pub node_mbit_s: Option<f64>,
+}
+
+/// The `[history]` table: what each center has logged before the load starts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct History {
+    pub entry_count: u64,
+    /// Gives each center an archive group, and each validator this many record bytes per log on its own disk.
+    pub retained_bytes: Option<u64>,
 }
 
 /// One `[[entry]]` table.
