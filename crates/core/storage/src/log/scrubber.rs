@@ -3,6 +3,8 @@
 //! A span is checked by encoding its stored records again from the snapshot before it. That rehashes every entry. The
 //! result must have the frontier of the snapshot after it, and must equal the stored bytes of every stream. One pass
 //! from the empty log to the manifest therefore verifies every stored byte against the root.
+//!
+//! Later passes still read every byte, but rehash a span only if the keyed hash of its bytes has changed.
 
 use super::LogSyncer;
 use super::branch::Branch;
@@ -12,8 +14,14 @@ use super::span::Span;
 use super::syncer::SharedLog;
 use crate::StorageError;
 use orbital_merkle::CompactRange;
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::hash::{BuildHasher, RandomState};
 use std::ops::Range;
 use std::sync::Arc;
+
+/// Twice the spans that a validator with an archive retains by default. Older spans are rehashed in every pass.
+const MAX_FINGERPRINT_COUNT: usize = 1 << 16;
 
 /// The result of checking one span.
 #[derive(Debug)]
@@ -61,6 +69,11 @@ pub struct Scrubber {
     branch_index: usize,
     span_count: u64,
     pass_count: u64,
+    /// Of the spans of the active branch that were found intact, by the index of their first entry.
+    fingerprints: BTreeMap<u64, u64>,
+    /// Random, so that whoever alters the files cannot keep a fingerprint.
+    fingerprint_key: RandomState,
+    rehashed_span_count: u64,
 }
 
 impl LogSyncer {
@@ -73,7 +86,17 @@ impl LogSyncer {
         let active_number = durable.manifest.branches.len() - 1;
         let snapshot_count = durable.manifest.get_active_branch().state.position.get_snapshot_count();
         let span_count = (snapshot_count as f64 * start_fraction) as u64;
-        Scrubber { shared: self.0.clone(), branches, active_number, branch_index: 0, span_count, pass_count: 0 }
+        Scrubber {
+            shared: self.0.clone(),
+            branches,
+            active_number,
+            branch_index: 0,
+            span_count,
+            pass_count: 0,
+            fingerprints: BTreeMap::new(),
+            fingerprint_key: RandomState::new(),
+            rehashed_span_count: 0,
+        }
     }
 }
 
@@ -81,6 +104,11 @@ impl Scrubber {
     /// How often the scrubber has reached the end of the last branch and returned to the start of the log.
     pub fn get_pass_count(&self) -> u64 {
         self.pass_count
+    }
+
+    /// How many checks have rehashed their span's entries, and not only compared its fingerprint.
+    pub fn get_rehashed_span_count(&self) -> u64 {
+        self.rehashed_span_count
     }
 
     /// Calls `listener`, which must not block, whenever a reader meets corruption.
@@ -155,21 +183,51 @@ impl Scrubber {
         })
     }
 
-    fn check_span(&self, branch_index: usize, span: Span) -> Result<ScrubOutcome, StorageError> {
+    fn check_span(&mut self, branch_index: usize, span: Span) -> Result<ScrubOutcome, StorageError> {
         let (branch, _) = &self.branches[branch_index];
         let range = span.get_range(StreamKind::Records);
         span.check_size().inspect_err(|_| forget_suspects(branch, &span))?;
         let byte_count = range.end - range.start;
         let stored = branch.get_stream(StreamKind::Records).read_stored_bytes(range.clone())?;
+        let first_index = span.get_indexes().start;
+        if branch_index == 0 && self.is_unchanged(branch, &span, &stored)? {
+            forget_suspects(branch, &span);
+            return Ok(ScrubOutcome::Intact { byte_count });
+        }
+        self.rehashed_span_count += 1;
         let Ok(increment) = span.encode_records(&branch.format, &decode_records(&stored, range.start).0) else {
             forget_suspects(branch, &span);
             return Ok(ScrubOutcome::Damaged(Box::new(Damage { branch_index, span })));
         };
-        Ok(if self.rewrite_span(branch, &span, &increment)? {
-            ScrubOutcome::Repaired
-        } else {
-            ScrubOutcome::Intact { byte_count }
-        })
+        if self.rewrite_span(branch, &span, &increment)? {
+            return Ok(ScrubOutcome::Repaired);
+        }
+        if branch_index == 0 {
+            self.fingerprints.insert(first_index, self.fingerprint_key.hash_one(&increment.streams[..]));
+            if self.fingerprints.len() > MAX_FINGERPRINT_COUNT {
+                self.fingerprints.pop_first();
+            }
+        }
+        Ok(ScrubOutcome::Intact { byte_count })
+    }
+
+    /// Returns whether the files, and memory where it overlaps, still hold the bytes that an earlier check has verified.
+    fn is_unchanged(&self, branch: &Branch, span: &Span, stored_records: &[u8]) -> Result<bool, StorageError> {
+        let Some(fingerprint) = self.fingerprints.get(&span.get_indexes().start) else { return Ok(false) };
+        let mut streams = Vec::new();
+        for kind in StreamKind::ALL {
+            let stream = branch.get_stream(kind);
+            let range = span.get_range(kind);
+            let bytes = match kind {
+                StreamKind::Records => Cow::Borrowed(stored_records),
+                _ => Cow::Owned(stream.read_stored_bytes(range.clone())?),
+            };
+            if !stream.matches_memory(range.start, &bytes) {
+                return Ok(false);
+            }
+            streams.push(bytes);
+        }
+        Ok(self.fingerprint_key.hash_one(&streams[..]) == *fingerprint)
     }
 
     /// Writes the streams whose bytes differ from `increment`, on disk or in memory. Returns whether any did.

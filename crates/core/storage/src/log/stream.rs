@@ -207,8 +207,12 @@ impl Stream {
     /// Whether the files, and memory where it overlaps, hold `expected` at `offset`.
     pub fn holds_bytes(&self, offset: u64, expected: &[u8]) -> Result<bool, StorageError> {
         let range = offset..offset + expected.len() as u64;
-        let newer_bytes = self.tail.read().copy_bytes(&range);
-        Ok(expected.ends_with(&newer_bytes) && self.read_stored_bytes(range)? == expected)
+        Ok(self.matches_memory(offset, expected) && self.read_stored_bytes(range)? == expected)
+    }
+
+    /// Whether memory holds `expected` at `offset`, where it overlaps.
+    pub fn matches_memory(&self, offset: u64, expected: &[u8]) -> bool {
+        expected.ends_with(&self.tail.read().copy_bytes(&(offset..offset + expected.len() as u64)))
     }
 
     /// Writes everything appended before this call to the files, without a sync.

@@ -3,7 +3,7 @@ use orbital_faulty_disk::FaultyDisk;
 use orbital_fixtures::request_chunk;
 use orbital_merkle::{prove_inclusion, verify_inclusion};
 use orbital_protocol::*;
-use orbital_storage::log::ScrubOutcome;
+use orbital_storage::log::{ScrubOutcome, Scrubber};
 use orbital_storage::{EntryLog, LogRecord, RecordError, StorageError};
 use rand::RngExt;
 use std::ops::Range;
@@ -16,19 +16,7 @@ pub fn request_span(peer: &mut HonestPeer, indexes: Range<u64>) -> Option<Vec<Lo
 
 /// Runs one pass, repairs from `peer`, and returns the number of spans that were not intact.
 pub fn scrub_log(log: &EntryLog, peer: &mut HonestPeer) -> Result<usize, StorageError> {
-    let mut scrubber = log.get_syncer().create_scrubber(0.0);
-    let mut damaged_count = 0;
-    while scrubber.get_pass_count() == 0 {
-        match scrubber.scrub_span()? {
-            ScrubOutcome::Intact { .. } => continue,
-            ScrubOutcome::Repaired => {}
-            ScrubOutcome::Damaged(damage) => {
-                scrubber.repair_damage(&damage, &request_span(peer, damage.get_indexes()).unwrap())?;
-            }
-        }
-        damaged_count += 1;
-    }
-    Ok(damaged_count)
+    run_pass(&mut log.get_syncer().create_scrubber(0.0), peer)
 }
 
 /// Flips bits in randomly chosen stream files, before their zero padding.
@@ -94,6 +82,44 @@ fn never_serve_flipped_bits_and_repair_them() {
         assert!(disk.read_files() == original_files, "seed {seed}");
     }
     assert!(refused_count > 0);
+}
+
+/// Runs the next pass of `scrubber`, and returns the number of spans that were not intact.
+fn run_pass(scrubber: &mut Scrubber, peer: &mut HonestPeer) -> Result<usize, StorageError> {
+    let pass_count = scrubber.get_pass_count();
+    let mut damaged_count = 0;
+    while scrubber.get_pass_count() == pass_count {
+        match scrubber.scrub_span()? {
+            ScrubOutcome::Intact { .. } => continue,
+            ScrubOutcome::Repaired => {}
+            ScrubOutcome::Damaged(damage) => {
+                scrubber.repair_damage(&damage, &request_span(peer, damage.get_indexes()).unwrap())?;
+            }
+        }
+        damaged_count += 1;
+    }
+    Ok(damaged_count)
+}
+
+#[test]
+fn rehash_only_changed_spans_in_later_passes() {
+    for seed in 0..30 {
+        let disk = FaultyDisk::new(seed);
+        let mut model = Model::create_with_size(seed, 3000);
+        let log = create_log(&disk, &model);
+        let original_files = disk.read_files();
+        let mut peer = create_peer(&model);
+        let mut scrubber = log.get_syncer().create_scrubber(0.0);
+        assert_eq!(run_pass(&mut scrubber, &mut peer).unwrap(), 0, "seed {seed}");
+        let span_count = scrubber.get_rehashed_span_count();
+        assert!(span_count > 3, "seed {seed}");
+        assert_eq!(run_pass(&mut scrubber, &mut peer).unwrap(), 0, "seed {seed}");
+        assert_eq!(scrubber.get_rehashed_span_count(), span_count, "seed {seed}");
+
+        flip_random_bits(&disk, &mut model, [1, 3, 40][seed as usize % 3]);
+        assert!(run_pass(&mut scrubber, &mut peer).unwrap() > 0, "seed {seed}: the scrubber missed a flip");
+        assert!(disk.read_files() == original_files, "seed {seed}");
+    }
 }
 
 #[test]
