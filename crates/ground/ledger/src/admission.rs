@@ -83,8 +83,7 @@ impl<ReplyAddress> Admission<ReplyAddress> {
     /// Returns whether a new submission goes to the leader at once, past the backlog and the window.
     pub fn is_express(&self, submission: &SharedSubmission) -> bool {
         self.has_priority(submission)
-            || self.weight < LIGHT_LOAD_WEIGHT + (crate::x("X_LIGHT") as usize) * 1024
-                && submission.get_weight() <= self.max_small_weight
+            || self.weight < LIGHT_LOAD_WEIGHT && submission.get_weight() <= self.max_small_weight
     }
 
     fn has_priority(&self, submission: &SharedSubmission) -> bool {

@@ -52,10 +52,3 @@ pub use watermark::BlockTimes;
 
 /// A record of the write-ahead log.
 pub type WalRecord = orbital_bft::Record<Batch>;
-
-pub fn x(name: &str) -> u64 {
-    static VALUES: std::sync::LazyLock<Vec<(String, u64)>> = std::sync::LazyLock::new(|| {
-        std::env::vars().filter(|(k, _)| k.starts_with("X_")).map(|(k, v)| (k, v.parse().unwrap())).collect()
-    });
-    VALUES.iter().find(|(k, _)| k == name).map_or(0, |(_, v)| *v)
-}

@@ -157,7 +157,6 @@ impl SendWindow {
         let round = std::mem::replace(&mut self.round, next_round);
         self.latency = (round.latency_sum / round.sample_count).max(Duration::from_millis(1));
         let is_used = round.peak_weight >= self.max_weight / 2;
-        let min_weight = self.compute_min_weight();
         if is_used && self.max_weight == MIN_WEIGHT || self.latency < self.base_latency {
             self.base_latency = self.latency;
         }
@@ -173,17 +172,9 @@ impl SendWindow {
             let mean_weight =
                 round.committed_weight as f64 * round_count / round.origins.count_validators().max(1) as f64;
             let max_weight = (self.max_weight as f64 * factor) as usize + INCREASE_WEIGHT;
-            let fair_weight = (mean_weight * MIN_FAIR_SHARE * factor.min(1.0)) as usize;
-            self.max_weight = max_weight.max(fair_weight).clamp(min_weight, MAX_WEIGHT);
+            self.max_weight =
+                max_weight.max((mean_weight * MIN_FAIR_SHARE * factor.min(1.0)) as usize).clamp(MIN_WEIGHT, MAX_WEIGHT);
         }
-    }
-
-    /// Contended cores lengthen every round by an amount that varies, and that a smaller window does not reduce. A window
-    /// that the slowest link sends within a part of the latency is not its cause.
-    fn compute_min_weight(&self) -> usize {
-        let share = crate::x("X_FLOOR") as f64 / 100.0;
-        let weight = self.latency.div_duration_f64(estimate_transmission_time(1)) * share;
-        (weight as usize).clamp(MIN_WEIGHT, MAX_BATCH_WEIGHT)
     }
 
     fn get_target(&self) -> Duration {

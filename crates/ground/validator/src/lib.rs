@@ -33,7 +33,6 @@ mod listener;
 mod maintenance;
 mod mirror;
 mod node;
-mod scheduling;
 mod transfer;
 
 pub use epoch::{
@@ -108,7 +107,6 @@ fn run_node(
         .worker_threads(SERVICE_THREAD_COUNT)
         .max_blocking_threads(READ_THREAD_COUNT)
         .thread_name("service")
-        .on_thread_start(scheduling::shorten_time_slice)
         .enable_all()
         .build()?;
     let _context = runtime.enter();

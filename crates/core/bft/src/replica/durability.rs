@@ -71,19 +71,6 @@ impl<P: Payload> Replica<P> {
         sync_id
     }
 
-    /// Appends a [`Record::Application`] without requesting a sync, and returns the next one, which makes it durable.
-    pub fn append_application_record(&mut self, bytes: Vec<u8>) -> SyncId {
-        self.effects.push_back(Effect::Append(Record::Application(bytes)));
-        self.syncs.get_next_id()
-    }
-
-    /// Requests the sync `sync_id`, unless it has been requested.
-    pub fn ensure_sync(&mut self, sync_id: SyncId) {
-        if sync_id >= self.syncs.get_next_id() {
-            self.request_sync();
-        }
-    }
-
     pub(super) fn replay_records(&mut self, records: impl IntoIterator<Item = Record<P>>, applied_position: u64) {
         let mut commits = Vec::new();
         for record in records {

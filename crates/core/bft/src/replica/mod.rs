@@ -56,9 +56,6 @@ pub struct ProposalSlot<P> {
     pub parent: BlockId,
     /// The uncommitted blocks up to and including `parent`, oldest first.
     pub ancestors: Vec<Arc<Block<P>>>,
-    pub locked_height: u64,
-    pub durable_height: u64,
-    pub certified_height: u64,
 }
 
 /// [`Replica::propose`] was called without a [`ProposalSlot`].
@@ -237,14 +234,7 @@ impl<P: Payload> Replica<P> {
     /// Returns a slot if this replica leads and the pipeline has room. The application decides when to use it.
     pub fn get_proposal_slot(&self) -> Option<ProposalSlot<P>> {
         let (parent, chain) = self.find_proposal_parent()?;
-        Some(ProposalSlot {
-            view: self.get_view(),
-            parent,
-            ancestors: self.store.clone_blocks(&chain),
-            locked_height: self.safety.lock.vote.block.height,
-            durable_height: self.syncs.durable.lock.vote.block.height,
-            certified_height: self.store.get_highest_commit().vote.block.height,
-        })
+        Some(ProposalSlot { view: self.get_view(), parent, ancestors: self.store.clone_blocks(&chain) })
     }
 
     /// Proposes `payload`, which must be valid, in the current slot. `position` is the position after it.

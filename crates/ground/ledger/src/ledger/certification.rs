@@ -56,8 +56,7 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
         if share.size > self.get_certified_size() {
             self.shares.insert_share(sender, share);
             self.has_new_shares = true;
-            self.certify_at
-                .get_or_insert(self.now + IDLE_CERTIFICATION_INTERVAL + Duration::from_millis(crate::x("X_CERT")));
+            self.certify_at.get_or_insert(self.now + IDLE_CERTIFICATION_INTERVAL);
         }
     }
 
@@ -103,7 +102,6 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
                 self.adopt_receipt(receipt);
             }
         }
-        self.sync_receipts();
         if let Some(receipt) = &self.receipt {
             self.admission.reply_certified(receipt);
         }
@@ -128,30 +126,9 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
         );
         self.shares.remove_shares_up_to(receipt.checkpoint.size);
         self.request_shares_at = None;
-        let sync_id = self.replica.append_application_record(codec::encode(&receipt));
-        self.sync_receipts_at.get_or_insert(self.now + Duration::from_millis(crate::x("X_LAZY")));
-        if crate::x("X_NORS") > 0 && self.admission.needs_receipt() {
-            self.admission.reply_certified(&Arc::new(receipt.clone()));
-            self.effects.push_back(Effect::Certified(Arc::new(receipt.clone())));
-            self.unsynced_receipts.clear();
-            self.receipt = Some(Arc::new(receipt));
-            return self.drain_replica();
-        }
+        let sync_id = self.replica.persist_application_record(codec::encode(&receipt));
         self.unsynced_receipts.push_back((sync_id, Arc::new(receipt)));
         self.drain_replica();
-    }
-
-    /// A receipt that no client waits for shares the sync of the next block, if that comes soon.
-    fn sync_receipts(&mut self) {
-        let Some(&(sync_id, _)) = self.unsynced_receipts.back() else {
-            self.sync_receipts_at = None;
-            return;
-        };
-        if self.admission.needs_receipt() || self.is_due(self.sync_receipts_at) {
-            self.sync_receipts_at = None;
-            self.replica.ensure_sync(sync_id);
-            self.drain_replica();
-        }
     }
 
     pub(super) fn publish_synced_receipts(&mut self, synced_id: SyncId) {

@@ -146,9 +146,6 @@ pub struct Ledger<Log, ReplyAddress> {
     /// When to verify shares although no client waits for them.
     certify_at: Option<Duration>,
     request_shares_at: Option<Duration>,
-    sync_receipts_at: Option<Duration>,
-    proposed_at: Duration,
-    propose_at: Option<Duration>,
 
     transfer: Option<transfer::Transfer>,
 }
@@ -223,9 +220,6 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
             has_new_shares: false,
             certify_at: None,
             request_shares_at: None,
-            sync_receipts_at: None,
-            proposed_at: now,
-            propose_at: None,
             transfer: None,
         };
         ledger.sign_durable_checkpoint()?;
@@ -333,15 +327,8 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
     /// Returns when [`Self::set_time`] and [`Self::poll_effect`] are next due, if no input arrives before.
     pub fn get_deadline(&self) -> Option<Duration> {
         let transfer_deadline = self.transfer.as_ref().and_then(transfer::Transfer::get_deadline);
-        let own_deadlines = [
-            self.prune_mempool_at,
-            self.send_shares_at,
-            self.certify_at,
-            self.request_shares_at,
-            self.sync_receipts_at,
-            self.propose_at,
-            transfer_deadline,
-        ];
+        let own_deadlines =
+            [self.prune_mempool_at, self.send_shares_at, self.certify_at, self.request_shares_at, transfer_deadline];
         let timeout = self.replica.get_status().timeout;
         let part_deadlines = [
             self.replica.get_deadline(),

@@ -69,7 +69,6 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
     }
 
     pub(super) fn propose_blocks(&mut self) {
-        self.propose_at = None;
         while (!self.mempool.is_empty() || self.closing_since.is_some())
             && let Some(slot) = self.replica.get_proposal_slot()
             && let Some(tip) = self.take_tip(slot.parent, &slot.ancestors)
@@ -80,20 +79,7 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
             } else if self.closing_since.is_some() {
                 vec![SharedSubmission::new(SignedSubmission::create_closing(self.log_id))]
             } else {
-                let mut step_count = slot.ancestors.len();
-                let early_height =
-                    [0, slot.certified_height, slot.durable_height, slot.locked_height][crate::x("X_EARLY") as usize];
-                if early_height >= slot.parent.height
-                    && slot.ancestors.iter().all(|block| block.payload.get_weight() < LOADED_BATCH_WEIGHT)
-                {
-                    step_count = 0;
-                }
-                let due = self.proposed_at + std::time::Duration::from_micros(crate::x("X_PACE"));
-                if step_count == 0 && self.now < due {
-                    step_count = 1;
-                    self.propose_at = Some(due);
-                }
-                let min_weight = LOADED_BATCH_WEIGHT * step_count.min(MAX_WEIGHT_STEP_COUNT);
+                let min_weight = LOADED_BATCH_WEIGHT * slot.ancestors.len().min(MAX_WEIGHT_STEP_COUNT);
                 self.mempool.select_submissions(self.now, min_weight, |client| tip.get_next_sequence(&self.log, client))
             };
             if submissions.is_empty() {
@@ -107,7 +93,6 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
             let position = tip.compute_position(&self.log, &batch);
             let Ok(id) = self.replica.propose(self.now, batch.clone(), position) else { return };
             tip.apply_batch(id, &batch);
-            self.proposed_at = self.now;
             self.proposal_times.insert(id.height, self.now);
             self.prepare_append(slot.parent, &batch);
             self.drain_replica();

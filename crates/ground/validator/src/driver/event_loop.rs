@@ -222,9 +222,7 @@ impl Driver {
     fn start_job(&mut self, job: Job<StoredLog>) -> std::io::Result<()> {
         let kind = job.get_kind();
         // While the pool is busy, the consensus thread is the scarce resource.
-        if matches!(kind, JobKind::Verification { weight } if weight <= MAX_INLINE_JOB_WEIGHT + 1024 * crate::scheduling::x("X_INLINE") as usize)
-            && self.pooled_job_count == 0
-        {
+        if matches!(kind, JobKind::Verification { weight: ..=MAX_INLINE_JOB_WEIGHT }) && self.pooled_job_count == 0 {
             self.machine.handle_job_result(job.run_job());
             return Ok(());
         }

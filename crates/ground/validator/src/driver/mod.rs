@@ -56,15 +56,9 @@ pub(crate) fn spawn_driver(node: &Arc<Node>, queues: DriverQueues) -> std::io::R
     let verify_thread_count = (std::thread::available_parallelism()?.get() - 1).clamp(1, MAX_VERIFY_THREAD_COUNT);
     let thread_node = node.clone();
     node.spawn_thread("consensus", move || {
-        crate::scheduling::shorten_time_slice();
         let runtime = tokio::runtime::Builder::new_current_thread()
             .max_blocking_threads(verify_thread_count)
             .thread_name("verify")
-            .on_thread_start(|| {
-                if crate::scheduling::x("X_VSLICE") > 0 {
-                    crate::scheduling::shorten_time_slice()
-                }
-            })
             .enable_all()
             .build()?;
         runtime.block_on(Driver::new(thread_node).run_until_stopped(queues))

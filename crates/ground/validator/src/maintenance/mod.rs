@@ -47,7 +47,6 @@ pub(crate) fn spawn_worker(node: &Arc<Node>, epoch: &Arc<Epoch>) -> std::io::Res
         if epoch.is_mirror {
             crate::mirror::lower_thread_priority();
         }
-        crate::scheduling::set_background();
         let mut scrubbing = ScrubTask::new(node.clone(), epoch.syncer.clone());
         while !node.is_past_epoch(epoch.log) {
             let mut views = node.view.subscribe();

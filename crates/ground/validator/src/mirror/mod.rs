@@ -37,7 +37,6 @@ pub fn list_mirrored_centers(data_directory: &Path) -> std::io::Result<Vec<NodeI
 pub(crate) fn lower_thread_priority() {
     // Only Linux keeps a nice value per thread.
     if cfg!(target_os = "linux") {
-        let _best_effort = rustix::process::nice(MIRROR_NICE_INCREMENT + crate::scheduling::x("X_NICE") as i32);
-        crate::scheduling::set_background();
+        let _best_effort = rustix::process::nice(MIRROR_NICE_INCREMENT);
     }
 }
