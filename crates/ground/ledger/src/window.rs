@@ -15,6 +15,9 @@ const MIN_WEIGHT: usize = 32 << 10;
 const INITIAL_WEIGHT: usize = 128 << 10;
 /// One validator can fill the leader's pipeline.
 const MAX_WEIGHT: usize = 4 << 20;
+/// A window in use may send at least this part of the rate of the slowest supported link, up to one block per latency.
+/// That is 1.4 MB of weight per second, twice the everyday load of a center's busiest validator.
+const MIN_LINK_SHARE: f64 = 2.0 / 3.0;
 /// The additive increase per round, by which the validators' windows converge to equal sizes.
 const INCREASE_WEIGHT: usize = 4 << 10;
 /// A window in use is at least this part of the mean of all senders. Otherwise the validator with the lowest target
@@ -157,6 +160,7 @@ impl SendWindow {
         let round = std::mem::replace(&mut self.round, next_round);
         self.latency = (round.latency_sum / round.sample_count).max(Duration::from_millis(1));
         let is_used = round.peak_weight >= self.max_weight / 2;
+        let min_weight = self.compute_min_weight();
         if is_used && self.max_weight == MIN_WEIGHT || self.latency < self.base_latency {
             self.base_latency = self.latency;
         }
@@ -172,9 +176,16 @@ impl SendWindow {
             let mean_weight =
                 round.committed_weight as f64 * round_count / round.origins.count_validators().max(1) as f64;
             let max_weight = (self.max_weight as f64 * factor) as usize + INCREASE_WEIGHT;
-            self.max_weight =
-                max_weight.max((mean_weight * MIN_FAIR_SHARE * factor.min(1.0)) as usize).clamp(MIN_WEIGHT, MAX_WEIGHT);
+            let fair_weight = (mean_weight * MIN_FAIR_SHARE * factor.min(1.0)) as usize;
+            self.max_weight = max_weight.max(fair_weight).clamp(min_weight, MAX_WEIGHT);
         }
+    }
+
+    /// Contended cores lengthen every round by an amount that varies, and that a smaller window does not reduce. A window
+    /// that the slowest link sends within a part of the latency is not its cause. See `journal/ground-limits.md`.
+    fn compute_min_weight(&self) -> usize {
+        let weight = self.latency.div_duration_f64(estimate_transmission_time(1)) * MIN_LINK_SHARE;
+        (weight as usize).clamp(MIN_WEIGHT, MAX_BATCH_WEIGHT)
     }
 
     fn get_target(&self) -> Duration {

@@ -147,6 +147,24 @@ fn keep_leader_while_all_disks_cores_and_links_are_slow() {
     }
 }
 
+/// The busiest validator of a center at its everyday load sends 0.7 MB of weight per second.
+#[test]
+fn sustain_everyday_rate_while_all_cores_are_contended() {
+    for delays_us in [[40_000, 40_000], [20_000, 60_000]] {
+        let mut load = Load::new(0);
+        let mut max_latency_ms = 0;
+        for max_delay_us in delays_us.into_iter().cycle().take(16) {
+            load.network.max_delay_us = max_delay_us;
+            load.run_load(600, &VALIDATORS[2..3], 3_000, 5);
+            if load.latencies.contains_key(&CLIENTS[0]) {
+                max_latency_ms = max_latency_ms.max(load.get_max_latency_ms(CLIENTS[0]));
+            }
+        }
+        assert_eq!(load.submit_times[&CLIENTS[0]].len(), 16 * 600 / 5, "delays_us are {delays_us:?}");
+        assert!(max_latency_ms < 700, "max_latency_ms is {max_latency_ms} at delays_us {delays_us:?}");
+    }
+}
+
 /// The abstainers answer probes at once, so the round time hides the slow follower that every block needs.
 #[test]
 fn bound_view_changes_while_every_leader_is_late() {
