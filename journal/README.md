@@ -24,6 +24,7 @@ were not measured with it.
 | | [leader-progress](leader-progress.md) | One time limit for the leader, from probes that two faulty validators cannot slow |
 | | [ground-latency](ground-latency.md) | The roofline of latency and throughput, and what each change gained |
 | | [receipt-path](receipt-path.md) | What a sync less, a wider express path and a shorter send window gain |
+| | [ground-limits](ground-limits.md) | A send window that closed on contended cores, where the cycles go, and why earlier proposals gain nothing |
 | | [ground-throughput](ground-throughput.md) | Why two validators fell behind at saturation, and the removal of the block pacer |
 | | [ground-bottlenecks](ground-bottlenecks.md) | The roofline of seven machines, whole turns, and why cheaper signatures would not reach the target |
 | | [ground-peers](ground-peers.md) | Latency and throughput against etcd and a BFT peer on seven machines |
