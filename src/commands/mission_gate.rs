@@ -49,6 +49,7 @@ async fn run_gate(session: &ClientSession, config: GateConfig, output: &OutputQu
     let gate = MissionGate::bind_ports(config, &session.client, session.center, clock, data_directory).await?;
     let config = gate.get_config();
     print_line(session, output, &serde_json::json!({"event": "listening", "ports": config}), &format_ports(&config));
+    orbital_config::notify_ready();
     let shutdown = async {
         tokio::select! {
             _ = terminate.recv() => {}

@@ -22,8 +22,10 @@ mod export;
 mod gateway;
 mod get;
 mod governance;
+mod host;
 mod key;
 mod log;
+mod manuals;
 mod mission_gate;
 mod plan;
 mod planner;
@@ -66,6 +68,7 @@ pub enum Command {
     Demo(demo::Arguments),
     Cluster(cluster::Arguments),
     Key(key::Arguments),
+    Host(host::Arguments),
     Submit(submit::Arguments),
     Get(get::Arguments),
     Log(log::Arguments),
@@ -90,6 +93,9 @@ pub enum Command {
     MissionGate(mission_gate::Arguments),
     Plan(plan::Arguments),
     Telemetry(telemetry::Arguments),
+    Completions(manuals::CompletionArguments),
+    #[command(hide = true)]
+    ManPages(manuals::ManPageArguments),
     #[cfg(feature = "harness")]
     Scenario(scenario::Arguments),
     #[cfg(feature = "harness")]
@@ -113,6 +119,9 @@ impl Command {
             Self::Demo(arguments) => demo::run_command(arguments),
             Self::Cluster(arguments) => cluster::run_command(arguments),
             Self::Key(arguments) => key::run_command(arguments),
+            Self::Host(arguments) => host::run_command(arguments),
+            Self::Completions(arguments) => manuals::print_completions(arguments),
+            Self::ManPages(arguments) => manuals::write_man_pages(arguments),
             Self::Submit(arguments) => submit::run_command(arguments),
             Self::Get(arguments) => get::run_command(arguments),
             Self::Log(arguments) => log::run_command(arguments),

@@ -101,6 +101,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             }
             is_first_start = false;
             listen = server.get_address();
+            orbital_config::notify_ready();
             // The reader of the first line may have closed the pipe.
             let _closed = writeln!(std::io::stdout(), "Serving on {}", server.get_url());
             tokio::select! {

@@ -9,6 +9,7 @@ use orbital_cluster::{Cluster, ClusterOptions, create_cluster};
 use orbital_config::{ClockConfig, LinkConditions, MissionClock};
 use orbital_contact_plan::{ContactPlan, UtcScale, parse_timestamp};
 use orbital_protocol::NodeId;
+use orbital_protocol::codec::Statement;
 use orbital_protocol::{FinalityMode, FleetFormat, MAX_CENTER_COUNT, Role, RoutineRule};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -185,7 +186,10 @@ pub fn initialize_cluster(directory: &Path, arguments: InitArguments) -> anyhow:
     }
     println!("Client profile: {}", cluster.get_profile_path(&options.spec.principals[0].0).display());
     if options.public_key_directory.is_some() {
-        println!("Each node and principal needs its own key as secret.key beside its configuration.");
+        let fingerprint = orbital_config::read_genesis(&cluster.get_genesis_path())?.compute_hash();
+        println!(
+            "Copy the directory to each host, and run there: orbital host install DIRECTORY --fingerprint {fingerprint}"
+        );
     }
     report_archive(&cluster, &options);
     println!("Start it with: orbital cluster up --directory {}", directory.display());

@@ -22,6 +22,7 @@ mod keys;
 mod logging;
 mod nodes;
 mod planner;
+mod readiness;
 mod watcher;
 
 pub use clock::{ClockConfig, MissionClock, UptimeClock, get_unix_time};
@@ -42,4 +43,5 @@ pub use nodes::{
 };
 pub use orbital_contact_plan::{UtcScale, format_duration};
 pub use planner::{BookingEndpoint, PlannerConfig, SlotConfig};
+pub use readiness::notify_ready;
 pub use watcher::{CONFIG_POLL_INTERVAL, ConfigWatcher};

@@ -119,6 +119,7 @@ fn run_node(
     if let Some(watcher) = watcher {
         runtime.spawn(gateways::follow_addresses(node.clone(), watcher));
     }
+    orbital_config::notify_ready();
     let result = runtime.block_on(async {
         tokio::select! {
             biased;

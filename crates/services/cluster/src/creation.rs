@@ -174,9 +174,7 @@ fn validate_options(options: &ClusterOptions, genesis: &Genesis, clock: &ClockCo
     }
     let mut names = std::collections::BTreeSet::new();
     for (name, _) in &options.spec.principals {
-        let is_file_name =
-            !name.starts_with('.') && name.chars().all(|letter| letter.is_alphanumeric() || "-_.@".contains(letter));
-        if !is_file_name || !names.insert(name) {
+        if !crate::host::is_principal_name(name) || !names.insert(name) {
             return Err(format!(
                 "principal name `{name}` is repeated, or has other characters than letters, digits and -_.@"
             ));

@@ -15,6 +15,8 @@ pub enum ClusterError {
     Io { action: &'static str, path: PathBuf, cause: io::Error },
     #[error("invalid cluster options: {0}")]
     InvalidOptions(String),
+    #[error("{0}")]
+    InvalidHost(String),
     #[error("{0} is not empty; a new cluster needs an empty directory, so that no key or log is overwritten")]
     DirectoryNotEmpty(PathBuf),
     #[error("every block of ports in {range:?} is in use")]

@@ -9,7 +9,7 @@ use orbital_contact_plan::{ContactPlan, NodeNames, ScheduleId};
 use orbital_protocol::{Registry, Role};
 use std::path::{Path, PathBuf};
 
-const INPUT_DIRECTORY: &str = "planning";
+pub(crate) const INPUT_DIRECTORY: &str = "planning";
 const AVAILABLE_FILE: &str = "available.ionrc";
 const TOKEN_FILE: &str = "planning/station.token";
 

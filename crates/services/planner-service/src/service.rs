@@ -84,6 +84,7 @@ pub async fn run_service(config: &PlannerConfig, profile: &ClientProfile) -> any
         offer_task: None,
     };
     tracing::info!(instance = config.instance, "started as a standby");
+    orbital_config::notify_ready();
     service.run_cycle().await;
     let instance = config.instance.clone();
     tokio::spawn(

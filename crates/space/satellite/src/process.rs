@@ -23,6 +23,7 @@ const MIN_PAUSE_WALL_TIME: Duration = Duration::from_secs(3);
 pub fn run_satellite(config: &SatelliteConfig, flight_software: impl FlightSoftware) -> anyhow::Result<()> {
     let directory = Directory::open(&config.node.data_directory)?;
     let mut process = SatelliteProcess::open(config, directory, SatelliteNode::new, flight_software)?;
+    orbital_config::notify_ready();
     loop {
         process.run_iteration()?;
     }

@@ -81,6 +81,7 @@ pub fn run_gateway(config_path: &Path) -> anyhow::Result<()> {
     let mut watcher = ConfigWatcher::<GatewayConfig>::open(config_path)?;
     let config = watcher.get_config();
     let mut process = GatewayProcess::open(config, Directory::open(&config.node.data_directory)?, GatewayNode::new)?;
+    orbital_config::notify_ready();
     loop {
         process.run_iteration()?;
         if let Some(config) = watcher.poll_change() {
