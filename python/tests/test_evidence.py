@@ -71,6 +71,7 @@ def test_prove_earliest_time_of_entry_across_outage_of_authority(deployment, ope
             stamps = [json.loads(follower.stdout.readline())]
             wait_until(lambda: deployment.run_orbital("timestamp", "proof", "entry.json", check=False).returncode == 0)
             first_time = verify_both_ways(deployment, "entry.json", authority)["timestamps"]["proven_time"]
+            operator.submit_entries([create_operator_action("causes a newer head")])
             while stamps[-1]["proven_time"] <= first_time:
                 stamps.append(json.loads(follower.stdout.readline()))
         finally:
@@ -92,7 +93,9 @@ def test_prove_earliest_time_of_entry_across_outage_of_authority(deployment, ope
 
 
 def test_verify_export_and_reject_each_edit(deployment, operator, authority):
-    command_id = operator.issue_command(3, HOUSEKEEPING, reason="Check\nthe heater")
+    warning = deployment.directory / "warning 1.cdm"
+    warning.write_bytes(b"\xff\r\nconjunction")
+    command_id = operator.issue_command(3, HOUSEKEEPING, reason="Check\nthe heater", attachments=[warning])
     export = deployment.directory / "export"
 
     def export_history():
@@ -114,7 +117,10 @@ def test_verify_export_and_reject_each_edit(deployment, operator, authority):
 
     verifier = Verifier(Genesis.read_file(export / "genesis.json", fingerprint=fingerprint))
     (dictionary,) = (export / "dictionaries").iterdir()
+    (attachment,) = (export / "attachments").iterdir()
+    assert attachment.read_bytes() == warning.read_bytes() and f"attachments/{attachment.name}\n" in report
     for path, content, expected in [
+        (attachment, "harmless", "digest in its name"),
         (export / "report.txt", report.replace("operator-1", "operator-2"), "does not follow"),
         (dictionary, dictionary.read_text().replace("burn", "ping"), "digest in its name"),
         (export / "history.json", (export / "history.json").read_text().replace("heater", "cooler"), "not a valid"),
@@ -127,6 +133,13 @@ def test_verify_export_and_reject_each_edit(deployment, operator, authority):
         path.write_bytes(original)
     (export / "report.txt").write_text("\ufeff" + report, newline="\r\n")
     assert verifier.verify_file(export)["is_complete"]
+    attachment.rename(export / "attachments/other.cdm")
+    (export / "report.txt").write_text(report.replace(attachment.name, f"{attachment.name}, NOT INCLUDED"))
+    with pytest.raises(ProofError, match="does not name"):
+        verifier.verify_file(export)
+    (export / "attachments/other.cdm").unlink()
+    with pytest.raises(UnprovenClaimError, match="lacks 1 attachments"):
+        verifier.verify_file(export)
 
 
 def test_verify_telemetry_proof_with_capture(deployment, operator, authority):

@@ -7,13 +7,16 @@ use super::period_arguments::PeriodArguments;
 use super::progress::start_spinner;
 use super::timestamp::{ProofTimestamps, TimestampArguments, Timestamper};
 use anyhow::{Context, ensure};
-use orbital_evidence::{Export, HISTORY_NAME, list_dictionaries, list_history_entries};
+use futures::{StreamExt, stream};
+use orbital_evidence::{Export, HISTORY_NAME, list_attachments, list_dictionaries, list_history_entries};
 use orbital_protocol::NodeId;
 use orbital_storage::durable_file::replace_file;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-/// Write the proof of what a satellite ran, its dictionaries and timestamps, and a readable report into a new directory.
+const CONCURRENT_READ_COUNT: usize = 16;
+
+/// Write the proof of what a satellite ran, its dictionaries, attachments and timestamps, and a readable report into a new directory.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// It must be empty or absent. `orbital verify DIRECTORY` checks all of it.
@@ -46,11 +49,15 @@ async fn write_export(session: &ClientSession, arguments: &Arguments) -> anyhow:
         let bytes = client.get_dictionary(id).await;
         blobs.insert(id, bytes.with_context(|| format!("cannot download the dictionary {}", id.digest))?);
     }
+    let reads = stream::iter(list_attachments(&history)).map(async |id| {
+        Some((id, client.find_attachment(id.digest).await?.entry.leaf.entry.get_attachment()?.to_vec()))
+    });
+    blobs.extend(reads.buffered(CONCURRENT_READ_COUNT).collect::<Vec<_>>().await.into_iter().flatten());
     let ProofTimestamps { file, unstamped_count, authority_error } =
         timestamper.stamp_entries(&list_history_entries(&history)?).await?;
     drop(spinner);
     let timestamps = (!file.heads.is_empty()).then_some(file);
-    let export = Export::new(history, timestamps, |id, _| Ok(blobs[&id].clone()))?;
+    let export = Export::new(history, timestamps, |id, _| Ok(blobs.get(&id).cloned()))?;
     for (name, bytes) in export.list_files(client.get_session().get_genesis())? {
         let path = arguments.directory.join(name);
         replace_file(&path, &bytes).with_context(|| format!("cannot write {}", path.display()))?;
@@ -64,5 +71,6 @@ async fn write_export(session: &ClientSession, arguments: &Arguments) -> anyhow:
         .create_text_context(summary.commands.iter().filter_map(|command| Some(&command.record.as_ref()?.order)))
         .await;
     report_history(&arguments.directory.join(HISTORY_NAME), summary, &context, session.is_json)?;
+    export.check_attachments().context("no center that answers has every attached file")?;
     authority_error.map_or(Ok(()), |error| Err(error.context("the export is written, but lacks timestamps")))
 }

@@ -2,11 +2,11 @@
 
 use crate::report::format_report;
 use crate::{TimestampFile, get_timestamp_path};
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use orbital_history::HistoryProof;
 use orbital_orders::Dictionaries;
 use orbital_protocol::codec::Statement;
-use orbital_protocol::{BlobId, CommandOrder, Genesis, Hashed, Registry, RootSnapshot, codec};
+use orbital_protocol::{Attachment, BlobId, CommandOrder, Genesis, Hashed, Registry, RootSnapshot, codec};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Read;
 use std::path::{Path, PathBuf};
@@ -14,6 +14,8 @@ use std::path::{Path, PathBuf};
 pub const HISTORY_NAME: &str = "history.json";
 pub const GENESIS_NAME: &str = "genesis.json";
 const REPORT_NAME: &str = "report.txt";
+const DICTIONARY_DIRECTORY: &str = "dictionaries";
+const ATTACHMENT_DIRECTORY: &str = "attachments";
 
 pub struct Export {
     pub history: HistoryProof,
@@ -21,6 +23,8 @@ pub struct Export {
     pub registry: Hashed<Registry>,
     pub dictionaries: Dictionaries,
     pub timestamps: Option<TimestampFile>,
+    /// The report marks each of them.
+    pub(crate) missing_attachments: BTreeSet<PathBuf>,
     /// By their paths within the directory.
     blobs: BTreeMap<PathBuf, Vec<u8>>,
 }
@@ -38,29 +42,57 @@ pub fn list_dictionaries(history: &HistoryProof) -> anyhow::Result<Vec<BlobId>> 
     Ok(Dictionaries::default().list_missing(&*decode_registry(history)?, &list_orders(history)))
 }
 
+/// Lists the files that the orders of `history` name, each once.
+pub fn list_attachments(history: &HistoryProof) -> BTreeSet<BlobId> {
+    list_orders(history)
+        .into_iter()
+        .flat_map(CommandOrder::list_attachments)
+        .map(|attachment| attachment.content)
+        .collect()
+}
+
 fn get_dictionary_path(id: BlobId) -> PathBuf {
-    format!("dictionaries/{}.xml", id.digest).into()
+    format!("{DICTIONARY_DIRECTORY}/{}.xml", id.digest).into()
+}
+
+/// The check keeps the name, which the fleet has chosen, inside the directory.
+pub(crate) fn get_attachment_path(attachment: &Attachment) -> anyhow::Result<PathBuf> {
+    attachment.check_limits()?;
+    Ok(format!("{ATTACHMENT_DIRECTORY}/{}-{}", attachment.content.digest, attachment.name).into())
 }
 
 impl Export {
-    /// `history` must be valid. `read_blob` takes each file that it names, with the file's path within the directory.
+    /// `history` must be valid. `read_blob` takes each file that it names, with the file's path within the directory, and
+    /// returns `None` if that is not available.
     pub fn new(
         history: HistoryProof,
         timestamps: Option<TimestampFile>,
-        mut read_blob: impl FnMut(BlobId, &Path) -> anyhow::Result<Vec<u8>>,
+        mut read_blob: impl FnMut(BlobId, &Path) -> anyhow::Result<Option<Vec<u8>>>,
     ) -> anyhow::Result<Self> {
         let mut blobs = BTreeMap::new();
-        let mut add_blob = |id, path: PathBuf| {
-            let bytes = read_blob(id, &path).with_context(|| format!("cannot read {}", path.display()))?;
-            ensure!(BlobId::from_bytes(&bytes) == Some(id), "{} does not have the digest in its name", path.display());
-            blobs.insert(path, bytes.clone());
+        let mut add_blob = |id, path: &Path| {
+            let bytes = read_blob(id, path).with_context(|| format!("cannot read {path:?}"))?;
+            let is_intact = bytes.as_ref().is_none_or(|bytes| BlobId::from_bytes(bytes) == Some(id));
+            ensure!(is_intact, "{path:?} does not have the digest in its name");
+            blobs.extend(bytes.clone().map(|bytes| (path.to_owned(), bytes)));
             Ok(bytes)
         };
         let mut dictionaries = Dictionaries::default();
         for id in list_dictionaries(&history)? {
-            dictionaries.insert_download(id, Ok(add_blob(id, get_dictionary_path(id))?));
+            let path = get_dictionary_path(id);
+            dictionaries.insert_download(id, Ok(add_blob(id, &path)?.with_context(|| format!("{path:?} is missing"))?));
         }
-        Ok(Self { registry: decode_registry(&history)?, history, dictionaries, timestamps, blobs })
+        let mut missing_attachments = BTreeSet::new();
+        for attachment in list_orders(&history).into_iter().flat_map(CommandOrder::list_attachments) {
+            let path = get_attachment_path(attachment)?;
+            missing_attachments.extend(add_blob(attachment.content, &path)?.is_none().then_some(path));
+        }
+        Ok(Self { registry: decode_registry(&history)?, history, dictionaries, timestamps, missing_attachments, blobs })
+    }
+
+    pub fn check_attachments(&self) -> anyhow::Result<()> {
+        let Some(first_path) = self.missing_attachments.first() else { return Ok(()) };
+        bail!("the export lacks {} attachments, such as {first_path:?}", self.missing_attachments.len())
     }
 
     /// Returns each file with its path within the directory.
@@ -79,9 +111,12 @@ impl Export {
         let timestamp_path = get_timestamp_path(&directory.join(HISTORY_NAME));
         let timestamps = timestamp_path.exists().then(|| TimestampFile::read_file(&timestamp_path)).transpose()?;
         let read_blob = |id: BlobId, path: &Path| {
+            if !directory.join(path).exists() {
+                return Ok(None);
+            }
             let mut bytes = Vec::new();
             std::fs::File::open(directory.join(path))?.take(u64::from(id.size) + 1).read_to_end(&mut bytes)?;
-            Ok(bytes)
+            Ok(Some(bytes))
         };
         let export = Self::new(history, timestamps, read_blob)?;
         let included_genesis =
@@ -92,7 +127,8 @@ impl Export {
             "{REPORT_NAME} does not follow from the proof; {HISTORY_NAME} by itself is valid"
         );
         // A reader would take any file beside the verified ones for evidence.
-        for parent in BTreeSet::from_iter(export.blobs.keys().filter_map(|path| path.parent())) {
+        let parents = [DICTIONARY_DIRECTORY, ATTACHMENT_DIRECTORY].map(Path::new);
+        for parent in parents.into_iter().filter(|parent| directory.join(parent).exists()) {
             for child in std::fs::read_dir(directory.join(parent))? {
                 let path = parent.join(child?.file_name());
                 let is_hidden = path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"."));

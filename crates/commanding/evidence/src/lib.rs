@@ -7,7 +7,7 @@ mod timestamps;
 mod token;
 mod verification;
 
-pub use export::{Export, GENESIS_NAME, HISTORY_NAME, list_dictionaries};
+pub use export::{Export, GENESIS_NAME, HISTORY_NAME, list_attachments, list_dictionaries};
 pub use timestamps::{DatedEntry, StampedHead, TimeSummary, TimestampFile, get_timestamp_path};
 pub use token::{Authorities, Token, TokenRequest};
 pub use verification::{Content, Verification, VerifyOptions, check_fingerprint, list_history_entries, verify_path};

@@ -1,5 +1,6 @@
 //! The readable report of an export. A verifier derives it again, so any change of its text invalidates earlier exports.
 
+use crate::export::get_attachment_path;
 use crate::timestamps::summarize_times;
 use crate::{Export, HISTORY_NAME, list_history_entries};
 use jiff::Timestamp;
@@ -98,6 +99,11 @@ fn write_order(
     }
     if let Some(reason) = &order.extensions.reason {
         writeln!(text, "   Reason     {}", quote_text(reason))?;
+    }
+    for attachment in order.list_attachments() {
+        let path = get_attachment_path(attachment)?;
+        let absence = if export.missing_attachments.contains(&path) { ", NOT INCLUDED" } else { "" };
+        writeln!(text, "   Attached   {}{absence}", escape_text(&path.to_string_lossy()))?;
     }
     let stamp = stamped_time.map(|time| format!("; existed by {time}")).unwrap_or_default();
     let EntryLocation { log, index } = location;

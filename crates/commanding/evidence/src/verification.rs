@@ -142,7 +142,7 @@ fn list_telemetry_entries(TelemetryResult { period, .. }: &TelemetryResult) -> V
 }
 
 impl Verification {
-    /// Fails if a history or a capture is not proven complete, or the timestamps do not prove what was asked for.
+    /// Fails if a history or a capture is not proven complete, an attachment is missing, or the timestamps do not prove what was asked for.
     pub fn check_claims(&self) -> anyhow::Result<()> {
         let valid_file = format!("{} is valid, but", self.path.display());
         match &self.content {
@@ -163,6 +163,7 @@ impl Verification {
                 );
             }
         }
+        self.export.as_ref().map_or(Ok(()), Export::check_attachments)?;
         let Some(TimeSummary { unstamped_count, max_delay_s, .. }) = self.timestamps else { return Ok(()) };
         ensure!(
             unstamped_count == 0,
