@@ -51,7 +51,7 @@ fn list_findings(report: &CaptureReport) -> Findings {
 
 #[test]
 fn name_each_kind_of_fault() {
-    let cases: [(&str, &[&str], Findings); 15] = [
+    let cases: [(&str, &[&str], Findings); 16] = [
         ("abcdef", &["abcdef"], (vec![], vec![])),
         ("abXYef", &["abcdef"], (vec![(Altered, 2, 2)], vec![])),
         ("abef", &["abcdef"], (vec![], vec![(2, 2)])),
@@ -68,7 +68,9 @@ fn name_each_kind_of_fault() {
         // Several centers.
         ("abde", &["abcd", "bcde"], (vec![], vec![(2, 1)])),
         ("abcXef", &["abc", "def"], (vec![(Altered, 3, 1)], vec![])),
-        ("aIbcd", &["aIb", "cId"], (vec![], vec![(4, 1)])),
+        ("aIbIcd", &["aIbI", "cId"], (vec![], vec![(5, 1)])),
+        // One `I` per center is also one packet that both have received, so the second center's order is violated.
+        ("aIbcd", &["aIb", "cId"], (vec![(Reordered, 3, 1)], vec![])),
     ];
     for (capture, sources, expected) in cases {
         let report = compare_capture(capture, sources);
