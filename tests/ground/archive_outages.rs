@@ -290,7 +290,18 @@ async fn anchor_without_archive_after_an_upgrade() {
     let log_path = archived.center.cluster.get_log_path(get_process_id(1));
     let names_step = async || fs::read_to_string(&log_path).unwrap().contains("make the archive reachable");
     wait_until("the validator names the step to take", names_step).await;
+    // A validator that cannot write its pinned pages must not read every control entry from the archive.
+    let blocked_path = get_log_path(&archived.center, 1).join("pinned-000000.new");
+    let _absent = fs::remove_file(&blocked_path);
+    fs::create_dir(&blocked_path).unwrap();
     fs::rename(&hidden_path, &archived.mount_path).unwrap();
+    wait_until("a peer has its pinned pages", async || {
+        get_log_path(&archived.center, 2).join("pinned-000000").exists()
+    })
+    .await;
+    tokio::time::sleep(std::time::Duration::from_secs(4)).await;
+    assert_eq!(find_governance().await, Err(Refusal::NotReady));
+    fs::remove_dir(&blocked_path).unwrap();
     let expected = Ok(Response::Locations(vec![EntryLocation { log: LOG, index: 0 }]));
     wait_until("the released entry is indexed", async || find_governance().await == expected).await;
     archived.submit_entries(CLIENTS[1], create_digests(2)).await;

@@ -58,6 +58,11 @@ pub trait IndexedLog: RecordSource {
         false
     }
 
+    /// Returns whether some control entries are in an archive only, where each costs a request.
+    fn lacks_pinned_pages(&self) -> bool {
+        false
+    }
+
     /// Answers [`LogRequest::Snapshot`](crate::LogRequest::Snapshot).
     fn read_safe_snapshot(&self, _max_size: u64) -> Option<LogSnapshot> {
         None

@@ -228,6 +228,10 @@ impl IndexedLog for LogReader {
         self.get_size() == 0 && self.branch.cold_records.archive.get().is_some()
     }
 
+    fn lacks_pinned_pages(&self) -> bool {
+        LogReader::lacks_pinned_pages(self)
+    }
+
     fn lacks_prefix(&self) -> bool {
         self.branch.get_first_index() > 0
     }
