@@ -88,7 +88,8 @@ fn list_archived_commands_through_a_late_entry_a_restart_and_damage() {
     let campaign_ids = Vec::from_iter(cluster.log_executed_campaigns(30).iter().map(ToString::to_string));
     cluster.restart_processes(ALL_NODES);
     cluster.wait_until_old(0);
-    cluster.restart_processes("validator");
+    // A validator may stop before it has stored the newest head, which the gateway then supplies.
+    cluster.restart_processes("validator,gateway");
     let history = cluster.run_json("command history");
     let all_ids = list_ids(&history);
     let table_directory = cluster.get_path("clients/relay/data/commands/tables");
@@ -138,7 +139,8 @@ fn store_a_checkpoint_although_no_command_has_ended() {
     let open_burn = cluster.approve_new_command("--satellite 3 --apid 0x100 --data 01 --not-before +4000h");
     cluster.log_plan_changes(300);
     cluster.wait_until_old(0);
-    cluster.restart_processes("validator");
+    // A validator may stop before it has stored the newest head, which the gateway then supplies.
+    cluster.restart_processes("validator,gateway");
     drop(Server::start_with_checkpoint(&cluster));
     assert_eq!(Server::start_server(&cluster).list_all_ids("is_terminal=false"), [open_burn]);
 }

@@ -201,6 +201,47 @@ async fn read_chain_that_confirms_outcome_under_replaced_key() {
 }
 
 #[tokio::test]
+async fn prove_an_old_period_without_the_entries_long_after_its_next_statement() {
+    let fleet = MockFleet::start_fleet();
+    let satellite = NodeId(3);
+    let convert_days = |day_count: u64| MissionTime(day_count * 86_400_000);
+    let log_head = |time| {
+        let (boot, hash) = (BootId([0; 16]), Hash([1; 32]));
+        let head = ChainHead { satellite, incarnation: 0, boot, link_count: 1, hash, final_count: 0, time };
+        let signed = head.sign(&FLEET.context, &create_keys(KeyOwner::Satellite(satellite)));
+        fleet.append_entries_at(
+            LOG,
+            0,
+            time,
+            vec![Entry::ChainHead(Box::new(ReceivedChainHead { signed, received_at: time }))],
+        );
+    };
+    let log_deliveries = |time| {
+        let delivery = Delivery { command: Hash([0; 32]), event: DeliveryEvent::Expired, time };
+        fleet.append_entries_at(LOG, 0, time, vec![Entry::Delivery(Box::new(delivery)); 1_100]);
+    };
+    log_head(convert_days(0));
+    log_deliveries(convert_days(10));
+    log_head(convert_days(20));
+    log_deliveries(convert_days(400));
+    let head = fleet.finalize_branch(0);
+    fleet.set_head(CENTER, &head);
+    let refuse_request = change_results(|result| *result = Err(Refusal::Unavailable));
+    let refuse_third_page: Behavior = std::sync::Arc::new(move |message, handle_message| match message {
+        ClientMessage::Request { request: Request::ListControlEntries { start_index: 2_048.., .. }, .. } => {
+            refuse_request(message, handle_message)
+        }
+        _ => handle_message(),
+    });
+    fleet.set_behavior(1..=7, refuse_third_page);
+    let client = fleet.create_client(OPERATOR);
+    client.refresh_head(CENTER).await.unwrap();
+    let query = orbital_history::HistoryQuery { satellite, from: Some(convert_days(1)), to: Some(convert_days(2)) };
+    let (proof, unread_logs) = client.prove_history(query).await.unwrap();
+    assert_eq!((proof.summary.gaps, unread_logs), (Vec::new(), Vec::new()));
+}
+
+#[tokio::test]
 async fn refuse_approval_after_cancellation_at_another_center() {
     let fleet = MockFleet::start_fleet();
     let operator = fleet.create_client(OPERATOR);

@@ -193,8 +193,12 @@ impl MockFleet {
 
     /// Appends entries of a client that no test uses.
     pub fn append_entries(&self, log: LogId, branch: u8, entries: Vec<Entry>) {
+        self.append_entries_at(log, branch, MissionTime::ZERO, entries);
+    }
+
+    pub fn append_entries_at(&self, log: LogId, branch: u8, time: MissionTime, entries: Vec<Entry>) {
         let submission = Submission { log, client: PrincipalId(99), sequence: 0, stream: Default::default(), entries };
-        self.lock_world().logs.entry((log, branch)).or_default().append_submission(MissionTime::ZERO, &submission);
+        self.lock_world().logs.entry((log, branch)).or_default().append_submission(time, &submission);
     }
 
     pub fn list_entries(&self, log: LogId) -> Vec<Entry> {
@@ -419,8 +423,8 @@ impl World {
             Request::FindCommand { .. } | Request::FindOverlappingOrders(_) => Response::Locations(
                 (0..=validator.epoch).flat_map(|epoch| list_control_entries(LogId { center, epoch }, 0)).collect(),
             ),
-            Request::ListControlEntries { log, start_index, .. } => {
-                Response::Locations(list_control_entries(*log, *start_index).collect())
+            Request::ListControlEntries { log, start_index, max_count } => {
+                Response::Locations(list_control_entries(*log, *start_index).take(*max_count as usize).collect())
             }
             Request::FindGovernance { log, .. } => Response::Locations(list_control_entries(*log, 0).collect()),
             Request::GetWitnessedAnchors { .. } => {
