@@ -56,7 +56,8 @@ a count per center, satellite, stage and class. Any new entry that names one bri
 
 A profile of a status at 1,000 operations showed no single cause: signatures, hashes of the growing records, and key selection per version.
 Storing every registry is quadratic if each operation adds a principal. A client therefore keeps the operations and the last four registries, and replays the rest when a report reads one.
-That took a status from 482 to 74 ms. The first call after each new operation still replays all.
+That took a status from 482 to 74 ms. A new operation is replayed from the last head's registry, and only
+that registry keeps the records of operations: the server at 1,000 operations went from 54 to 25 MiB.
 
 ## Epochs
 
@@ -67,11 +68,28 @@ That took a status from 482 to 74 ms. The first call after each new operation st
 | 30 epochs, with shared threads and without their write-ahead logs (test build) | 390 | 17 | 19 | 43 |
 | 100 epochs, the same | 980 | 56 | 18 | 66 |
 
-At 100 epochs a third of the start was my own: each empty index was deleted and created again. Most of the rest verified each epoch's old head. Both are gone, and the result is not measured.
+At 100 epochs a third of the start was my own: each empty index was deleted and created again. Most of the rest verified each epoch's old head. Both are gone. Each epoch also held three copies of its stored head, which only a scrub needs: without them 59 MiB became 27.
+
+## The planner and the server
+
+The planner read every control entry at its start, and kept 64 MiB of each principal's orders. It needs the open commands, and the plan changes that have expired
+within a horizon and two days, for the allowance of urgent passes. Validators index both. A new follower replaces the old one daily, which was simpler than deleting ended commands with their dependencies.
+
+The server stored a checkpoint only with a batch of ended commands, so a quiet fleet's server read years of heartbeats at each start. Any 256 root-final entries now suffice.
+
+## The soak
+
+| Finding | Change |
+|---|---|
+| A validator that had started from a snapshot was not ready for over 5 minutes, and followed no head. It indexed the old control entries through the archive, in one job, before it had pinned them | It waits for its pinned pages |
+| Each refused read logged a warning: 2,000 per validator in a minute's outage of the archive | After 16, one in 1,024 is logged |
+| SeaweedFS held 25 times the records, since a validator replaces its newest part at each anchor | The tool vacuums it each minute |
+
+The hour spans five mission days, less than a gateway or a satellite keeps reports, so it does not show where their memory levels off.
 
 ## Not done
 
-- Past epochs behind a Merkle root. Every proof and reader indexes the registry's list of epochs. A stored head still has 168 kB at 100 epochs, and each new one runs a job per epoch.
-- The planner service reads every control entry at its start, since it needs expired notices too.
+- Past epochs behind a Merkle root. Every proof and reader indexes the registry's list of epochs. A stored head still has 168 kB at 100 epochs, and decoding those is about half of a start.
 - A history proof holds every governance operation.
-- A run at 200,000 commands was stopped, because its validators got too little CPU. Admission does not verify an order's signatures and the index does, so a flood leaves a backlog, which a start must finish before it votes.
+- A validator anchors nothing while it builds an index, as after the entries before its snapshot have arrived. Admission does not verify an order's signatures and the index does, so a flood leaves such a backlog too.
+- A simulated day's cost doubles until about day 40, and then stays. The largest increases are the proofs of the harness's filler log and the couriers' scans of their reports.
