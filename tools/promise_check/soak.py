@@ -84,7 +84,7 @@ def create_fleet(machine: Machine, duration_s: int) -> None:
     """Each center meets one satellite after the other."""
     options = machine.options
     lines = []
-    for slot in range((duration_s + 2 * SETTLE_S) * SPEED // SLOT_S):
+    for slot in range(2 * (duration_s + SETTLE_S) * SPEED // SLOT_S):
         for index, center in enumerate(CENTERS):
             satellite = 1 + (slot + 3 * index) % SATELLITE_COUNT
             period = f"+{slot * SLOT_S} +{(slot + 1) * SLOT_S - 60}"
@@ -235,7 +235,8 @@ def run_soak(machine: Machine, duration_s: int, seed: int) -> None:
     sampler.start()
     threading.Thread(target=vacuum_archive, args=(stop_event,), daemon=True).start()
     fault_times_s = apply_faults(machine, random.Random(seed), load_end_s - 60)
-    while machine.list_processes("recorder") and machine.get_time_s() < load_end_s + SETTLE_S:
+    # The last reads of a recorder sample the whole run.
+    while machine.list_processes("recorder") and machine.get_time_s() < load_end_s + SETTLE_S + duration_s:
         time.sleep(1)
         machine.reap_processes()
     stop_event.set()
