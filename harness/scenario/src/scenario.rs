@@ -238,7 +238,10 @@ impl Scenario {
         // An actual contact may have drifted, but one that equals another opportunity belongs to that one.
         let overlapping = actual.subtract_plan(&actual.subtract_overlapping(&added));
         let drifted = overlapping.subtract_plan(opportunities);
-        remaining.merge_plan(&drifted).merge_plan(&added.subtract_plan(&added.subtract_plan(&overlapping)))
+        let exact = added.subtract_plan(&added.subtract_plan(&overlapping));
+        // Links have no sites, and merging those would cost more than all of the above.
+        let [drifted, exact] = [drifted, exact].map(|plan| plan.with_sites(Default::default()));
+        remaining.merge_plan(&drifted).merge_plan(&exact)
     }
 
     /// Writes `scenario.toml` and the files that it names, and returns its path.

@@ -151,9 +151,12 @@ impl PlannerService {
 fn list_open_commands(context: &Context, ground: &Ground, space: &Space, fallback: &Relay) -> Vec<OpenCommand> {
     let mut commands = Vec::new();
     for (index, command) in context.scenario.commands.iter().enumerate() {
+        let cancel_time = command.cancel_time.filter(|time| *time <= context.now);
+        if command.kind == CommandKind::Routine && cancel_time.is_none() {
+            continue;
+        }
         let Some(entry) = context.observer.get_command_entry(index) else { continue };
         let outcomes = ground.operators.list_outcomes(index);
-        let cancel_time = command.cancel_time.filter(|time| *time <= context.now);
         let progress = if cancel_time.is_some() && !outcomes.iter().any(|kind| kind.is_terminal()) {
             VoteProgress { is_final: true, ..VoteProgress::default() }
         } else if command.kind != CommandKind::Routine && outcomes.is_empty() {

@@ -240,14 +240,23 @@ impl ContactPlan {
         self.filter_contacts(|contact| contact.end > now)
     }
 
-    pub fn filter_contacts(&self, is_kept: impl Fn(&Contact) -> bool) -> Self {
+    pub fn filter_contacts(&self, is_kept: impl FnMut(&Contact) -> bool) -> Self {
         let contacts = Arc::new(self.contacts.iter().copied().filter(is_kept).collect());
         Self { contacts, sites: Arc::clone(&self.sites) }
     }
 
     /// Returns the contacts that `other` lacks.
     pub fn subtract_plan(&self, other: &Self) -> Self {
-        self.filter_contacts(|contact| other.contacts.binary_search(contact).is_err())
+        let mut unread = other.get_contacts();
+        self.filter_contacts(|contact| {
+            // Both lists are sorted. An exponential search costs the logarithm of the distance to the previous match.
+            let mut end_index = 1;
+            while unread.get(end_index).is_some_and(|other| other < contact) {
+                end_index *= 2;
+            }
+            unread = &unread[unread[..end_index.min(unread.len())].partition_point(|other| other < contact)..];
+            unread.first() != Some(contact)
+        })
     }
 
     /// Returns the contacts that overlap no contact of `other` with the same sender and receiver.
@@ -268,7 +277,10 @@ impl ContactPlan {
 
     /// Returns the contacts of both plans.
     pub fn merge_plan(&self, other: &Self) -> Self {
-        Self { sites: self.merge_sites(other), ..Self::new(self.contacts.iter().chain(other.get_contacts()).copied()) }
+        let mut contacts = [self.get_contacts(), other.get_contacts()].concat();
+        // The stable sort merges two sorted runs in linear time.
+        contacts.sort();
+        Self { sites: self.merge_sites(other), ..Self::new(contacts) }
     }
 
     pub(crate) fn merge_sites(&self, other: &Self) -> Arc<Sites> {

@@ -17,6 +17,8 @@ pub struct Fleet {
     /// One sweep makes a command root-final. Otherwise it needs two.
     pub has_witness_votes: bool,
     satellites: Vec<NodeId>,
+    /// By node number: the index in `satellites` or in `centers`.
+    indexes: Vec<Option<u16>>,
     /// Per satellite. The others only relay and receive.
     is_voter: Vec<bool>,
     centers: Vec<NodeId>,
@@ -41,8 +43,13 @@ impl Fleet {
     /// The committee is all satellites among `nodes`. Passes of other nodes carry nothing.
     pub fn from_nodes(nodes: &BTreeSet<NodeId>, has_witness_votes: bool, has_wan: bool) -> Self {
         let satellites: Vec<NodeId> = nodes.iter().copied().filter(|node| node.is_satellite()).collect();
-        let centers = nodes.iter().copied().filter(|node| node.is_center()).collect();
+        let centers = Vec::from_iter(nodes.iter().copied().filter(|node| node.is_center()));
+        let mut indexes = vec![None; nodes.iter().map(|node| usize::from(node.0) + 1).max().unwrap_or(0)];
+        for (node, index) in satellites.iter().zip(0..).chain(centers.iter().zip(0..)) {
+            indexes[usize::from(node.0)] = Some(index);
+        }
         Self {
+            indexes,
             quorum_size: compute_quorum_size(satellites.len()),
             has_witness_votes,
             is_voter: vec![true; satellites.len()],
@@ -93,11 +100,8 @@ impl Fleet {
 
     /// Satellites have the lowest indexes. With a WAN, all centers share one index.
     pub(crate) fn get_index(&self, node: NodeId) -> Option<usize> {
-        if node.is_satellite() {
-            return self.satellites.binary_search(&node).ok();
-        }
-        let center_index = self.centers.binary_search(&node).ok()?;
-        Some(self.satellites.len() + if self.has_wan { 0 } else { center_index })
+        let index = usize::from((*self.indexes.get(usize::from(node.0))?)?);
+        Some(if node.is_satellite() { index } else { self.satellites.len() + if self.has_wan { 0 } else { index } })
     }
 
     pub(crate) fn has_nodes(&self, pass: &Pass) -> bool {

@@ -87,9 +87,8 @@ fn list_nearby_passes(
     let first_end_ms = complete_until.0.saturating_sub(MAX_DRIFT_MS).max(now.0.saturating_sub(LinkReport::PERIOD_MS));
     // No pass lasts over an hour.
     let last_end = now.add_ms(CACHE_PERIOD_MS + MAX_DRIFT_MS + 3_600_000);
-    let mut passes = plan.list_ground_passes(MissionTime(first_end_ms)..=last_end);
-    passes.retain(|pass| pass.center == center);
-    passes
+    plan.filter_contacts(|contact| contact.sender == center || contact.receiver == center)
+        .list_ground_passes(MissionTime(first_end_ms)..=last_end)
 }
 
 impl PassCache {

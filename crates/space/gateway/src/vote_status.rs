@@ -4,7 +4,8 @@ use orbital_protocol::gateway::BlockVotes;
 use orbital_protocol::{BlockId, LogId, MissionTime, NodeId, Phase, RootState, VoteProgress};
 use orbital_relay::Relay;
 use orbital_root::{Parent, Proposer, Replica};
-use std::collections::{BTreeMap, BTreeSet};
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 /// A satellite that has not voted for a block of this age counts as non-voting.
 const VOTE_TIMEOUT_MS: u64 = 18 * 3_600_000;
@@ -65,12 +66,12 @@ pub fn list_blocks_in_flight(replica: &Replica) -> Vec<BlockVotes> {
 }
 
 pub fn list_last_vote_heights(replica: &Replica) -> Vec<(NodeId, u64)> {
-    let mut heights = BTreeMap::new();
-    for vote in Phase::ALL.into_iter().flat_map(|phase| replica.list_newest_votes(phase)) {
-        let height = heights.entry(vote.voter).or_default();
-        *height = vote.statement.block.height.max(*height);
-    }
-    heights.into_iter().collect()
+    let votes = Phase::ALL.into_iter().flat_map(|phase| replica.list_newest_votes(phase));
+    let mut heights = Vec::from_iter(votes.map(|vote| (vote.voter, vote.statement.block.height)));
+    // The stable sort only merges the runs of the phases.
+    heights.sort_by_key(|&(voter, height)| (voter, Reverse(height)));
+    heights.dedup_by_key(|(voter, _)| *voter);
+    heights
 }
 
 /// Returns how far the entry at `index` of `log` is from root-final, as far as the gateway with `relay` knows.
@@ -147,10 +148,13 @@ impl VoteMonitor {
 
 fn list_lagging_satellites(replica: &Replica, now: MissionTime) -> Vec<NodeId> {
     let committee = &replica.get_final_state().registry.committee;
-    let last_heights = BTreeMap::from_iter(list_last_vote_heights(replica));
+    let last_heights = list_last_vote_heights(replica);
+    let get_last_height = |satellite: &NodeId| {
+        last_heights.binary_search_by_key(satellite, |(voter, _)| *voter).map_or(0, |index| last_heights[index].1)
+    };
     let list_satellites_below = |height: u64| -> Vec<NodeId> {
         let satellites = committee.members.iter().map(|member| member.id);
-        satellites.filter(|satellite| last_heights.get(satellite).copied().unwrap_or(0) < height).collect()
+        satellites.filter(|satellite| get_last_height(satellite) < height).collect()
     };
     if let Some((block, _)) =
         replica.list_tip_chain().rfind(|(_, arrival)| now.get_ms_since(*arrival) > VOTE_TIMEOUT_MS)

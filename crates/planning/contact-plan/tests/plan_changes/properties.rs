@@ -14,6 +14,14 @@ fn generate_plan() -> impl Strategy<Value = ContactPlan> {
 proptest! {
     #![proptest_config(ProptestConfig { failure_persistence: None, ..Default::default() })]
 
+    #[test]
+    fn subtract_exactly_the_contacts_of_the_other_plan(plan in generate_plan(), extra in generate_plan(), mask: u32) {
+        let selected = plan.get_contacts().iter().enumerate().filter(|(index, _)| mask >> index & 1 == 1);
+        let other = ContactPlan::new(selected.map(|(_, contact)| *contact)).merge_plan(&extra);
+        let expected = plan.filter_contacts(|contact| !other.get_contacts().contains(contact));
+        prop_assert_eq!(plan.subtract_plan(&other), expected);
+    }
+
     /// With 170 planners each keeps 3 changes, so drafts also evict and repeat earlier edits.
     #[test]
     fn keep_each_target_until_the_next_update(
