@@ -116,6 +116,7 @@ were not measured with it.
 | | [causal-delivery](causal-delivery.md) | One store and one barrier instead of a rule per cancellation race |
 | | [exclusion-groups](exclusion-groups.md) | Replacements and late decisions through one record on board |
 | | [command-sequences](command-sequences.md) | One signature and one proof for many commands, which stay single entries |
+| | [command-load](command-load.md) | What 65,000 commands a day cost, and why a simulated day stays above its target |
 | | [head-proofs](head-proofs.md) | A gateway extends each path to the head on board, and sends no certificate |
 | | [pass-bytes](pass-bytes.md) | Which satellites carry others' data, and what a large fleet's blocks cost in bytes and CPU time |
 | | [cancellation-admission](cancellation-admission.md) | Validators bound open cancellations, so that no node evicts one |

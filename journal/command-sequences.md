@@ -43,8 +43,6 @@ Such a fleet was not measured with uploads. The gain of each change by itself is
 - I expected a failed predecessor to end its successors at once, and reviewed all waiting commands after each failure. The gate ends a successor only at its time, so that review was removed.
 - With 7,200 commands a day on 72 satellites, gateways took 73% of the simulation, nearly all in the inventories and queues that they rebuild every 10 minutes. That work is still linear in the open commands.
 
-## Not done
+## Later
 
-- A root proof still has its own head. A satellite sees one head per pass and rarely that of the proof, so the gateway would have to extend the path with the ranges of later anchors.
-- A mission gate logs each untimed packet before it takes the next, so it has nothing to sign together.
-- The CPU time and the memory of a gateway and of a satellite under 65,000 commands a day are not measured. A held command takes about 2.3 kB, by estimate.
+Proofs now refer to [the head on board](head-proofs.md), a mission gate signs the packets that wait together, and [65,000 commands a day](command-load.md) are measured.
