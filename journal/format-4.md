@@ -32,6 +32,7 @@ waits for. A rejoin request comes from a satellite that may hold only genesis.
 | Large registries and long histories | Differences, chunks, and heads that start from a trusted one |
 | Orders that are valid only while routine | Order extension 135 |
 | Countersignatures | The same order, logged again with one more signature. The gate takes a copy with more signers, and repeats its acceptance with it: a root head can overtake the copy, so only that link makes a revocation safe |
+| Generated keys | The action `generate-key`, and an outcome link with the next key's own signature. A satellite holds one next key, because a link tries at most four secrets, and deleting another could destroy one that governance is registering |
 | [Limits of principals](principal-limits.md) | Registry extension 4, by principal number. `Principal` keeps its encoding, which old operations fix |
 
 ## Room for the planned parts

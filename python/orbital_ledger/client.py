@@ -226,6 +226,10 @@ class Client:
         action = {"kind": "software-load", "image": {"digest": hashlib.sha256(image).hexdigest(), "size": len(image)}}
         return self._issue_order(self._draft_order(satellite, action, **options), options)
 
+    def issue_key_generation(self, satellite: int, **options: Unpack[OrderOptions]) -> str:
+        """Let the satellite generate its next key, which `orbital governance draft FILE rekey-satellite ID` registers."""
+        return self._issue_order(self._draft_order(satellite, {"kind": "generate-key"}, **options))
+
     def preview_campaign(self, path: str | os.PathLike[str]) -> list[OrderReview]:
         """Return what issue_campaign would sign, with forecasts. Nothing is logged or uploaded."""
         return self._preview_orders(self._orders.draft_campaign(path, self.principal)[0])

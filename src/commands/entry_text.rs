@@ -84,6 +84,9 @@ fn format_outcome(outcome: &Outcome, utc: UtcScale) -> String {
 fn format_link(link: &ChainLink, utc: UtcScale) -> String {
     let event = match &link.event {
         ChainEvent::Outcome { outcome, .. } => return format_outcome(outcome, utc),
+        ChainEvent::KeyGenerated { outcome, next_key, .. } => {
+            return format!("{}, with the next key {}", format_outcome(outcome, utc), next_key.keys.ed25519);
+        }
         ChainEvent::Outcomes(batch) => {
             return Vec::from_iter(batch.list_outcomes().iter().map(|outcome| format_outcome(outcome, utc))).join("; ");
         }

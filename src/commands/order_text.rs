@@ -73,6 +73,7 @@ pub fn format_action(order: &CommandOrder, decoded: Option<&Decoding>) -> String
         (CommandAction::Cancel { .. } | CommandAction::CancelCommands { .. }, _) => {
             format!("cancel {}", format_cancelled_ids(order))
         }
+        (CommandAction::GenerateKey {}, _) => "generate the satellite's next key".into(),
         (CommandAction::Confirm { boot, .. }, _) => format!("confirm {target} in boot {boot}"),
         (CommandAction::Select { choice: Some(choice) }, _) => format!("select {choice}"),
         (CommandAction::Select { choice: None }, _) => {

@@ -98,6 +98,8 @@ def test_show_only_what_signed_bytes_contain(deployment, operator, page):
     command_id = operator.issue_command(1, BURN, execute_at_ms=execute_at_ms, tolerance_ms=1500, predecessor=load_id)
     order_hex = http.get(f"/v1/commands/{command_id}").json()["order_hex"]
     page.sign_in(deployment, "operator-2")
+    page.open_command(operator.issue_key_generation(1))
+    page.expect_text(".order", "generate the satellite's next key")
     page.open_command(load_id)
     page.expect_text(".order", hashlib.sha256(b"image").hexdigest())
     page.expect_text(".order", "software-load of 5 bytes")

@@ -183,6 +183,7 @@ fn format_row(view: &CommandView<'_>, report: &CommandReport, utc: UtcScale) -> 
     let (action, content) = match &order.action {
         CommandAction::Packet { bytes } => ("packet", hex::encode(bytes)),
         CommandAction::SoftwareLoad { image } => ("software-load", image.digest.to_string()),
+        CommandAction::GenerateKey {} => ("generate-key", String::new()),
         CommandAction::Confirm { .. } => ("confirm", order.compute_confirmed_id().unwrap_or_default().to_string()),
         CommandAction::Select { choice } => ("select", choice.map_or("none".into(), |id| id.to_string())),
         CommandAction::Cancel { .. } | CommandAction::CancelCommands { .. } => {

@@ -50,6 +50,9 @@ pub struct IssueArguments {
     /// Upload this software image to the gateways, and issue the command that loads it.
     #[arg(long, group = "content", value_name = "FILE")]
     image: Option<PathBuf>,
+    /// Let the satellite generate its next key, which `governance draft FILE rekey-satellite ID` then registers.
+    #[arg(long, group = "content")]
+    generate_key: bool,
     /// The start of the validity window: mission seconds, RFC 3339, or a duration from now, as in +2h [default: now].
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     not_before: Option<TimeArgument>,
@@ -125,6 +128,7 @@ pub async fn issue_command(session: &ClientSession, arguments: IssueArguments) -
     let (image, image_bytes) = arguments.image.as_deref().map(read_image).transpose()?.unzip();
     let action = match image {
         Some(image) => CommandAction::SoftwareLoad { image },
+        None if arguments.generate_key => CommandAction::GenerateKey {},
         None => CommandAction::Packet { bytes: arguments.create_packet(session).await? },
     };
     let schedule = Schedule { not_before, valid_for, not_after, execute_at, tolerance };

@@ -165,6 +165,13 @@ impl OrderFormat {
                 escape_text(&signer.name)
             )?;
         }
+        for keys in &report.generated_keys {
+            write!(
+                text,
+                "\n  next key   {}; register it with `orbital governance draft FILE rekey-satellite {}`",
+                keys.ed25519, report.id
+            )?;
+        }
         write!(text, "\n  entry      {}, index {}, {}", report.location.log, report.location.index, report.status)?;
         if let Some(location) = report.claimed_location {
             write!(

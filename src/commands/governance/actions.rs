@@ -37,6 +37,12 @@ pub enum ActionArguments {
     RevokePrincipal { id: PrincipalId },
     /// Add a satellite, or replace its key. The key votes once the satellite has proven that it holds it.
     SetSatellite { id: NodeId, key: PathBuf },
+    /// Replace a satellite's key with the one that it has proven in answer to `command issue --generate-key`.
+    RekeySatellite {
+        /// The identifier of that command.
+        #[arg(value_parser = crate::commands::input::parse_hash)]
+        command: CommandId,
+    },
     /// Remove a satellite from the fleet.
     RetireSatellite { id: NodeId },
     /// Replace the key of a center's gateway.
@@ -151,6 +157,9 @@ impl ActionArguments {
                 return Ok(vec![GovernanceAction::RevokePrincipal { id }, GovernanceAction::RevokeKey { key }]);
             }
             Self::SetSatellite { id, ref key } => GovernanceAction::SetSatellite { id, keys: read_public_keys(key)? },
+            Self::RekeySatellite { command } => {
+                super::rekeying::create_rekeying_action(session, registry, command).await?
+            }
             Self::RetireSatellite { id } => GovernanceAction::RetireSatellite { id },
             Self::SetGateway { id, ref key } => {
                 GovernanceAction::SetGateway { center: id, keys: read_public_keys(key)? }

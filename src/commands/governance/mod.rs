@@ -8,6 +8,7 @@ mod open_commands;
 mod preconditions;
 mod quorum;
 mod readmission;
+mod rekeying;
 mod replacements;
 mod submit;
 mod versions;

@@ -48,6 +48,8 @@ pub enum ChainEvent {
     },
     /// Decisions about commands of sequences. The link has the time of the last one. It needs format 4.
     Outcomes(OutcomeBatch),
+    /// Like [`Self::Outcome`], for the success of [`CommandAction::GenerateKey`].
+    KeyGenerated { outcome: Outcome, copy: Option<Box<CommandCopy>>, next_key: Box<KeyProof> },
 }
 
 /// The content of a bundle that a gate admitted, so that no center can withhold it.
@@ -109,7 +111,9 @@ impl ChainLink {
     /// No two of them are of one command.
     pub fn list_outcomes(&self) -> &[Outcome] {
         match &self.event {
-            ChainEvent::Outcome { outcome, .. } => std::slice::from_ref(outcome),
+            ChainEvent::Outcome { outcome, .. } | ChainEvent::KeyGenerated { outcome, .. } => {
+                std::slice::from_ref(outcome)
+            }
             ChainEvent::Outcomes(batch) => batch.list_outcomes(),
             ChainEvent::Start { .. } | ChainEvent::Heartbeat { .. } => &[],
         }
@@ -118,9 +122,11 @@ impl ChainLink {
     /// Is empty, or has the copy for each of [`Self::list_outcomes`].
     pub fn list_copies(&self) -> &[CommandCopy] {
         match &self.event {
-            ChainEvent::Outcome { copy: Some(copy), .. } => std::slice::from_ref(copy),
+            ChainEvent::Outcome { copy, .. } | ChainEvent::KeyGenerated { copy, .. } => {
+                copy.as_deref().map_or(&[], std::slice::from_ref)
+            }
             ChainEvent::Outcomes(batch) => batch.list_copies(),
-            ChainEvent::Outcome { copy: None, .. } | ChainEvent::Start { .. } | ChainEvent::Heartbeat { .. } => &[],
+            ChainEvent::Start { .. } | ChainEvent::Heartbeat { .. } => &[],
         }
     }
 
@@ -154,7 +160,8 @@ impl SignedLink {
             return Err(ChainError::ForeignOutcome { signer: link.satellite, satellite: outcome.satellite });
         }
         // The identifiers in a batch are derived from its copies.
-        if let ChainEvent::Outcome { outcome, copy: Some(copy) } = &link.event
+        if let ChainEvent::Outcome { outcome, copy: Some(copy) }
+        | ChainEvent::KeyGenerated { outcome, copy: Some(copy), .. } = &link.event
             && copy.command.order.compute_id() != outcome.command
         {
             return Err(ChainError::WrongCopy(outcome.command));
@@ -267,7 +274,7 @@ pub fn verify_satellite_statement(
 impl From<SignedLink> for Entry {
     fn from(signed: SignedLink) -> Self {
         match signed.link.event {
-            ChainEvent::Outcome { .. } => Self::ChainedOutcome(Box::new(signed)),
+            ChainEvent::Outcome { .. } | ChainEvent::KeyGenerated { .. } => Self::ChainedOutcome(Box::new(signed)),
             _ => Self::ChainLink(Box::new(signed)),
         }
     }

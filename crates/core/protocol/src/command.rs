@@ -249,6 +249,9 @@ impl SignedCommand {
             return Err(CommandError::ToleranceWithoutTime(tolerance_ms));
         }
         self.order.check_cancellation_limits()?;
+        if let CommandAction::GenerateKey {} = action {
+            registry.get_format().require_format(FleetFormat::V4, "generating a key")?;
+        }
         self.order.check_group_limits(registry)?;
         self.order.check_attachment_limits(registry)?;
         if let CommandAction::Packet { bytes } = action

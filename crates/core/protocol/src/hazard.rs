@@ -56,7 +56,9 @@ impl HazardTable {
             | CommandAction::Confirm { .. }
             | CommandAction::Select { .. } => CommandClass::Routine,
             CommandAction::Packet { bytes } if matches_any_rule(&self.routine, bytes) => CommandClass::Routine,
-            CommandAction::Packet { .. } | CommandAction::SoftwareLoad { .. } => CommandClass::Hazardous,
+            CommandAction::Packet { .. } | CommandAction::SoftwareLoad { .. } | CommandAction::GenerateKey {} => {
+                CommandClass::Hazardous
+            }
         }
     }
 }

@@ -78,6 +78,8 @@ pub enum CommandAction {
     Select {
         choice: Option<CommandId>,
     },
+    /// The satellite generates its next key, and reports it in [`ChainEvent::KeyGenerated`]. It needs format 4.
+    GenerateKey {},
 }
 
 impl CommandAction {

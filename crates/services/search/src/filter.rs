@@ -122,6 +122,7 @@ pub fn compute_packet_digest(entry: &Entry) -> Option<Hash> {
         Entry::Command(command) => match &command.order.action {
             CommandAction::Packet { bytes } => Some(Hash::compute(bytes)),
             CommandAction::SoftwareLoad { image } => Some(image.digest),
+            CommandAction::GenerateKey {} => None,
             CommandAction::Cancel { .. }
             | CommandAction::CancelCommands { .. }
             | CommandAction::Confirm { .. }

@@ -7,7 +7,7 @@ use orbital_protocol::{CommandId, CommandOrder, MissionTime, Outcome};
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Execution {
     pub command: CommandId,
-    /// Never a cancellation or confirmation: the gate applies those itself.
+    /// Never a cancellation or confirmation: the gate applies those itself. The satellite's driver generates keys.
     pub order: CommandOrder,
     /// For a software load of at most 8 MiB, the image. It matches the digest in `order`.
     pub image: Option<Vec<u8>>,

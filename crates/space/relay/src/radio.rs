@@ -94,6 +94,11 @@ impl Radio {
         }
     }
 
+    pub(crate) fn set_signers(&mut self, signers: Vec<std::sync::Arc<dyn Signer>>) {
+        self.identity.setup.signers = signers;
+        std::mem::take(&mut self.peer_keys).into_keys().for_each(|peer| self.update_peer_key(peer));
+    }
+
     pub fn handle_carrier(&mut self, peer: NodeId, bytes_per_s: Option<u32>) {
         self.update_peer_key(peer);
         self.endpoint.handle_carrier(peer, bytes_per_s);

@@ -137,6 +137,13 @@ impl Relay {
         }
     }
 
+    /// Replaces [`NodeSetup::signers`] without a restart.
+    pub fn set_signers(&mut self, signers: Vec<Arc<dyn Signer>>) {
+        self.get_replica_mut().set_signers(signers.clone());
+        self.radio.set_signers(signers.clone());
+        self.setup.signers = signers;
+    }
+
     pub fn get_setup(&self) -> &NodeSetup {
         &self.setup
     }

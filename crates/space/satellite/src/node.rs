@@ -10,6 +10,7 @@ use orbital_relay::{
 };
 use orbital_root::VotingStatus;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 /// The driver must make `writes` durable before it sends `transmits` or dispatches `request`. Otherwise a restarted
 /// satellite could sign two conflicting votes, or run a command twice.
@@ -41,6 +42,15 @@ pub trait SatelliteMachine: RadioNode {
         if let Some(command) = undispatched {
             self.handle_execution_result(now, command, ExecutionResult::Missed);
         }
+    }
+
+    /// Precedes the success of [`CommandAction::GenerateKey`]. `signers` are all keys of the node, of which the last is the
+    /// generated one. Each must be durable.
+    fn handle_next_key(&mut self, _command: CommandId, _signers: Vec<Arc<dyn Signer>>) {}
+
+    /// Returns the key with which the root-final committee lets this satellite vote, unless another one is registered.
+    fn get_settled_key(&self) -> Option<Ed25519PublicKey> {
+        None
     }
 
     /// Runs the timers that are due and returns the effects of all input so far.
@@ -264,6 +274,19 @@ impl SatelliteMachine for SatelliteNode {
         self.gate.handle_pause(undispatched);
         // The gate now needs new briefings, which peers send at the start of a session.
         self.relay.get_radio_mut().restart_sessions();
+    }
+
+    fn handle_next_key(&mut self, command: CommandId, signers: Vec<Arc<dyn Signer>>) {
+        self.relay
+            .get_courier_mut()
+            .record_next_key(command, &**signers.last().expect("signers has the generated key"));
+        self.relay.set_signers(signers);
+    }
+
+    fn get_settled_key(&self) -> Option<Ed25519PublicKey> {
+        let (registry, satellite) = (&self.relay.get_root_state().registry, self.relay.get_setup().node);
+        let voting_keys = registry.committee.get_keys(satellite)?;
+        (registry.get_satellite_keys(satellite) == Some(voting_keys)).then_some(voting_keys.ed25519)
     }
 
     fn poll_effects(&mut self, now: MissionTime) -> SatelliteEffects {

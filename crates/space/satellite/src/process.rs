@@ -1,11 +1,12 @@
 //! The satellite's process driver.
 
 use crate::counter::{CounterDevice, require_counter};
+use crate::next_key::NextKey;
 use crate::{ExecutionRequest, ExecutionResult, FlightSoftware, SatelliteEffects, SatelliteMachine, SatelliteNode};
 use anyhow::{Context, ensure};
 use orbital_config::{SatelliteConfig, UptimeClock};
 use orbital_link::modem::FromModem;
-use orbital_protocol::MissionTime;
+use orbital_protocol::{CommandAction, CommandId, MissionTime};
 use orbital_relay::driver::{Host, dispatch_packet, read_setup};
 use orbital_relay::{NodeEvent, NodeSetup, Records};
 use orbital_storage::Directory;
@@ -35,6 +36,7 @@ pub struct SatelliteProcess<Node, Software> {
     last_poll_uptime_ms: u64,
     node: Node,
     flight_software: Software,
+    next_key: NextKey,
     /// Absent if the flight software has its own counter, or no counter is readable.
     counter_device: Option<CounterDevice>,
 }
@@ -50,6 +52,8 @@ impl<Node: SatelliteMachine, Software: FlightSoftware> SatelliteProcess<Node, So
         ensure!(config.satellite.is_satellite(), "satellite = {} is not a satellite's number", config.satellite);
         let mut setup = read_setup(config.satellite, &config.node, &config.plan)?;
         let (mut host, records) = Host::open(config.satellite, &config.node, &config.radio, directory)?;
+        let next_key = NextKey::open(&config.node)?;
+        setup.signers.extend(next_key.get_signer().cloned());
         let mut counter_device = None;
         let counter = match flight_software.read_counter() {
             Ok(Some(value)) => Ok(value),
@@ -70,7 +74,7 @@ impl<Node: SatelliteMachine, Software: FlightSoftware> SatelliteProcess<Node, So
         host.records.open_successors(node.list_unreadable_records())?;
         node.set_past_executions(flight_software.list_past_executions());
         tracing::info!(satellite = %config.satellite, "started");
-        Ok(Self { host, uptime, last_poll_uptime_ms: 0, node, flight_software, counter_device })
+        Ok(Self { host, uptime, last_poll_uptime_ms: 0, node, flight_software, next_key, counter_device })
     }
 
     /// Applies the node's effects, then waits for input or its next deadline. After an error the process must end.
@@ -96,6 +100,9 @@ impl<Node: SatelliteMachine, Software: FlightSoftware> SatelliteProcess<Node, So
                 self.flight_software.observe_outcome(outcome);
             }
         }
+        if events.iter().any(|event| matches!(event, NodeEvent::Head { .. })) {
+            self.promote_next_key();
+        }
         if let Some(request) = request {
             self.dispatch_request(request, poll_time, poll_instant);
         }
@@ -119,6 +126,10 @@ impl<Node: SatelliteMachine, Software: FlightSoftware> SatelliteProcess<Node, So
                 self.node.handle_uptime(uptime_ms);
                 return self.node.handle_pause(poll_time.add_ms(delay_ms), Some(execution.command));
             }
+            ExecutionRequest::Run(execution) if execution.order.action == (CommandAction::GenerateKey {}) => {
+                delay_ms = delay_ms.min(execution.max_delay_ms);
+                (execution.command, self.generate_key(execution.command))
+            }
             ExecutionRequest::Run(mut execution) => {
                 // A write within MIN_WRITE_TIMEOUT counts as on time.
                 delay_ms = delay_ms.min(execution.max_delay_ms);
@@ -130,6 +141,27 @@ impl<Node: SatelliteMachine, Software: FlightSoftware> SatelliteProcess<Node, So
         };
         self.node.handle_uptime(poll_uptime_ms + delay_ms);
         self.node.handle_execution_result(poll_time.add_ms(delay_ms), command, result);
+    }
+
+    fn generate_key(&mut self, command: CommandId) -> ExecutionResult {
+        self.promote_next_key();
+        match self.next_key.provide_key() {
+            Ok(signers) => {
+                self.node.handle_next_key(command, signers);
+                ExecutionResult::Succeeded
+            }
+            Err(error) => {
+                tracing::error!(%command, "cannot generate the next key: {error:#}");
+                ExecutionResult::Failed
+            }
+        }
+    }
+
+    /// After a failure the node goes on with both files.
+    fn promote_next_key(&mut self) {
+        if let Err(error) = self.next_key.promote_key(self.node.get_settled_key()) {
+            tracing::error!(%error, "cannot replace the key file with the generated key");
+        }
     }
 
     fn has_paused(&self, uptime_ms: u64) -> bool {

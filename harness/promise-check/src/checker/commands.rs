@@ -232,7 +232,7 @@ impl Checker<'_> {
             | CommandAction::CancelCommands { .. }
             | CommandAction::Confirm { .. }
             | CommandAction::Select { .. } => false,
-            CommandAction::SoftwareLoad { .. } => true,
+            CommandAction::SoftwareLoad { .. } | CommandAction::GenerateKey {} => true,
             CommandAction::Packet { bytes } => {
                 let apid = bytes.first_chunk().map(|word| u16::from_be_bytes(*word) & 0x7ff);
                 !self.run.genesis.registry.hazard_table.routine.iter().any(|rule| Some(rule.apid) == apid)
@@ -247,6 +247,7 @@ impl Checker<'_> {
         let expected_digest: Option<Hash> = match &order.action {
             CommandAction::Packet { bytes } => Some(hash_parts([bytes])),
             CommandAction::SoftwareLoad { image } => Some(image.digest),
+            CommandAction::GenerateKey {} => None,
             CommandAction::Cancel { .. }
             | CommandAction::CancelCommands { .. }
             | CommandAction::Confirm { .. }

@@ -44,6 +44,8 @@ pub(super) enum Disruption {
     ExcessOrder(NodeId, super::principals::Excess),
     /// A third approver signs the command with this index, at its center.
     Countersignature(usize),
+    /// The satellite gets the command to generate a key, which nobody registers.
+    KeyGeneration(NodeId),
     /// The auditor at this center reads every log.
     ReadAudit(NodeId),
     /// The validators never run again, and the gateway loses its disk.
@@ -132,6 +134,10 @@ impl Disruption {
                 entry.map_or(Ok(()), |entry| {
                     simulation.submit_entry(scenario.commands[index].center, Branch::First, entry)
                 })
+            }
+            &Self::KeyGeneration(satellite) => {
+                let entry = super::principals::sign_key_generation(simulation, satellite);
+                simulation.submit_entry(NodeId::FIRST_CENTER, Branch::First, entry)
             }
             &Self::ReadAudit(center) => simulation.ground.start_read_audit(&mut simulation.context, center),
             &Self::CenterDestruction(center) => {

@@ -1,4 +1,4 @@
-//! Limited principals, orders that exceed their limits, and countersignatures.
+//! Limited principals, orders that exceed their limits, countersignatures and generated keys.
 
 use super::disruption::{Disruption, Operation};
 use super::{HOUR_MS, RandomRun, choose};
@@ -59,6 +59,20 @@ pub(super) fn countersign_command(scenario: &Scenario, simulation: &Simulation, 
     Some(Entry::Command(Box::new(keys.sign_command(order.clone(), &signers))))
 }
 
+pub(super) fn sign_key_generation(simulation: &Simulation, satellite: NodeId) -> Entry {
+    let not_before = simulation.get_time();
+    let order = TestFleet::create_order(satellite, BURN_APID, FIRST_NONCE - 1);
+    let order = CommandOrder {
+        not_before,
+        not_after: not_before.add_ms(24 * HOUR_MS),
+        action: CommandAction::GenerateKey {},
+        ..order
+    };
+    Entry::Command(Box::new(
+        simulation.get_keys().sign_command(order, &[FleetSpec::FIRST_OPERATOR, FleetSpec::SECOND_OPERATOR]),
+    ))
+}
+
 fn find_principal(registry: &Registry, name: &str) -> PrincipalId {
     *registry.principals.iter().find(|(_, principal)| principal.name == name).expect("genesis has the principal").0
 }
@@ -83,6 +97,8 @@ impl RandomRun {
                 self.disruptions.push((time, Disruption::Countersignature(index)));
             }
         }
+        let satellite = choose(random, &self.scenario.commands).satellite;
+        self.add_disruption(random, Disruption::KeyGeneration(satellite));
         if random.random() {
             let satellites = Some(self.scenario.commands.iter().map(|command| command.satellite).collect());
             let limits = PrincipalLimits { satellites, ..Default::default() };

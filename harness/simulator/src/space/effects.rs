@@ -45,6 +45,13 @@ impl Space {
                 if self.options.has_command_reviews {
                     crate::ground::schedule_run_reviews(context, execution.command);
                 }
+                if let (orbital_protocol::CommandAction::GenerateKey {}, Some(satellite)) =
+                    (&execution.order.action, host.get_satellite())
+                {
+                    let signer = context.keys.context.scheme.create_signer(execution.command.0);
+                    context.installed_keys.entry(id.node).or_default().push(signer);
+                    satellite.handle_next_key(execution.command, context.list_signers(id.node));
+                }
                 (execution.command, ExecutionResult::Succeeded)
             }
         };

@@ -130,6 +130,7 @@ impl CommandReport {
             deliveries,
             outcomes,
             replaced_key_outcomes,
+            generated_keys: list_generated_keys(keys, &statements.authentic, copy.command.order.satellite, id),
             held_boot: holding_boots.last().copied(),
             unread_centers: Vec::new(),
             software_version: None,
@@ -184,6 +185,25 @@ fn list_deliveries(entries: &[&LoggedEntry], order: &CommandOrder) -> Vec<Delive
         }
     }
     deliveries
+}
+
+fn list_generated_keys(
+    keys: FleetKeys<'_>,
+    statements: &[&LoggedEntry],
+    target: NodeId,
+    id: CommandId,
+) -> Vec<NodeKeys> {
+    let mut generated_keys = Vec::new();
+    for signed in statements.iter().filter_map(|entry| entry.leaf.entry.get_link()) {
+        if let ChainEvent::KeyGenerated { next_key, .. } = &signed.link.event
+            && signed.link.satellite == target
+            && !generated_keys.contains(&next_key.keys)
+            && next_key.verify(keys.verifier.get_context(), id)
+        {
+            generated_keys.push(next_key.keys.clone());
+        }
+    }
+    generated_keys
 }
 
 fn is_orphaned(copy: &LoggedCopy<'_>) -> bool {

@@ -66,6 +66,9 @@ pub struct CommandReport {
     /// Signed only with a key that had been replaced when they were logged, and not confirmed by the target's hash chain.
     /// They may be forged, and set no stage.
     pub replaced_key_outcomes: Vec<Outcome>,
+    /// The distinct keys that its target has proven in answer to it. An honest target proves at most one.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub generated_keys: Vec<NodeKeys>,
     /// While the command may be held: the boot that a confirmation must name.
     pub held_boot: Option<BootId>,
     /// The centers that were not read to the end. They may have logged more about the command.

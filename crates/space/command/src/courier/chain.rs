@@ -101,6 +101,8 @@ pub struct OutcomeChain {
     has_released_link: bool,
     /// The number of unsigned events that [`Self::sign_unchained_outcomes`] has examined.
     unchained_count: usize,
+    /// The answer to the command that is being executed, until its outcome.
+    pub next_key: Option<(CommandId, KeyProof)>,
 }
 
 impl OutcomeChain {
@@ -123,6 +125,7 @@ impl OutcomeChain {
             is_dirty: false,
             has_released_link: false,
             unchained_count: 0,
+            next_key: None,
         };
         // Boots that signed nothing and only held commands merge into this one, so that a restart loop takes no memory.
         let state = chain.get_state_mut();
@@ -161,7 +164,11 @@ impl OutcomeChain {
         assert_eq!(outcome.satellite, self.satellite, "a chain holds only outcomes of its own satellite");
         let (share, copy) = self.get_state_mut().admitted.remove(&outcome.command).unzip();
         let share = share.or(default_share).unwrap_or(Share::Satellite(self.satellite));
-        let event = ChainEvent::Outcome { outcome, copy };
+        let event = match self.next_key.take_if(|(command, _)| *command == outcome.command && outcome.kind.is_success())
+        {
+            Some((_, proof)) => ChainEvent::KeyGenerated { outcome, copy, next_key: proof.into() },
+            None => ChainEvent::Outcome { outcome, copy },
+        };
         let unsigned = UnsignedEvent { boot: self.boot, time: now, event, share, is_batchable };
         self.get_state_mut().unsigned.push_back(unsigned);
     }
@@ -465,6 +472,6 @@ fn is_repeated_by_next_boot(event: &ChainEvent) -> bool {
     match event {
         ChainEvent::Start { .. } | ChainEvent::Heartbeat { .. } => true,
         ChainEvent::Outcome { outcome, copy } => outcome.kind == OutcomeKind::Held && copy.is_none(),
-        ChainEvent::Outcomes(_) => false,
+        ChainEvent::Outcomes(_) | ChainEvent::KeyGenerated { .. } => false,
     }
 }

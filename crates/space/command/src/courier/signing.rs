@@ -38,6 +38,12 @@ impl Courier {
         self.get_chain_mut().admit_command(command, share, copy);
     }
 
+    /// Adds the proof of `next_signer` to the outcome of `command`, which must follow.
+    pub fn record_next_key(&mut self, command: CommandId, next_signer: &dyn Signer) {
+        let proof = KeyProof::create(self.config.verifier.get_context(), command, next_signer);
+        self.get_chain_mut().next_key = Some((command, proof));
+    }
+
     pub fn record_outcome(&mut self, now: MissionTime, outcome: Outcome) {
         let share = (self.find_command_share(&outcome.command))
             .or_else(|| self.cancellations.list_for_command(outcome.command).next().map(|held| held.get_share()));

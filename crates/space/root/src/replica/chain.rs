@@ -186,6 +186,11 @@ impl Replica {
         }
     }
 
+    /// Replaces [`crate::ReplicaConfig::signers`]. They must still hold each key that the node signs with now.
+    pub fn set_signers(&mut self, signers: Vec<Arc<dyn Signer>>) {
+        self.config.signers = signers;
+    }
+
     /// Returns the signer whose keys `registry` names for this node.
     pub fn find_signer(&self, registry: &Registry) -> Option<Arc<dyn Signer>> {
         self.find_key_signer(registry.get_node_keys(self.config.node)?)

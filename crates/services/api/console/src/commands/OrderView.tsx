@@ -83,6 +83,8 @@ export function describeAction(
         Action: <strong>software-load of {formatCount(action.size)} bytes</strong>,
         "Image SHA-256": <code>{action.digest}</code>,
       };
+    case "generate-key":
+      return { Action: <strong>generate the satellite's next key</strong> };
     case "cancel-commands":
       return {
         Action: (

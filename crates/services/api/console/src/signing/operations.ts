@@ -35,6 +35,7 @@ export interface CampaignRow {
 const NOUNS: Record<Action["kind"], Operation["noun"]> = {
   packet: "approval",
   "software-load": "approval",
+  "generate-key": "approval",
   cancel: "cancellation",
   "cancel-commands": "cancellation",
   confirm: "confirmation",

@@ -7,7 +7,7 @@ import { ByteReader, encodeInteger, encodeVector, hashValue, joinBytes } from ".
 /** Added to the number of signatures if the proof of a sequence follows them. */
 const SEQUENCE_FLAG = 2 ** 31;
 export const ORDER_DOMAIN = "orbital/1/command";
-const ACTION_TAGS = { packet: 0, softwareLoad: 1, cancel: 2, confirm: 3, cancelCommands: 4, select: 5 };
+const ACTION_TAGS = { packet: 0, softwareLoad: 1, cancel: 2, confirm: 3, cancelCommands: 4, select: 5, generateKey: 6 };
 const MAX_CANCELLATION_TARGET_COUNT = 100;
 const MAX_CANCELLATION_BYTES = 6 * 1024;
 const EXTENSION_TAGS = {
@@ -26,6 +26,7 @@ export const DEFAULT_TOLERANCE_MS = 60_000;
 export type Action =
   | { kind: "packet"; packetHex: string }
   | { kind: "software-load"; digest: string; size: number }
+  | { kind: "generate-key" }
   | { kind: "cancel"; orderHash: string }
   | { kind: "confirm"; orderHash: string; boot: string }
   | { kind: "cancel-commands"; targets: CancellationTarget[] }
@@ -295,6 +296,8 @@ function readAction(reader: ByteReader): Action {
       return { kind: "packet", packetHex: reader.readHex(reader.readInteger(4)) };
     case ACTION_TAGS.softwareLoad:
       return { kind: "software-load", digest: reader.readHex(32), size: reader.readInteger(4) };
+    case ACTION_TAGS.generateKey:
+      return { kind: "generate-key" };
     case ACTION_TAGS.cancel:
       return { kind: "cancel", orderHash: reader.readHex(32) };
     case ACTION_TAGS.confirm:
