@@ -34,6 +34,8 @@ CASES = {
     "OrbitalBlobMissing": ({"orbital_gateway_missing_blobs": 0}, "1x900"),
     "OrbitalPlanEnding": ({"orbital_gateway_plan_remaining_seconds": 180_000}, "170000x900"),
     "OrbitalCommandHeld": ({"orbital_commands_held": 0}, "1x900"),
+    "OrbitalApprovalPending": ({"orbital_commands_awaiting_approval": 0}, "1x900"),
+    "OrbitalApprovalDue": ({"orbital_commands_approval_due": 0}, "1x900"),
     "OrbitalCommandAtRisk": ({"orbital_commands_at_risk": 0}, "1x900"),
     "OrbitalCancellationAtRisk": ({"orbital_cancellations_at_risk": 0}, "1x900"),
     "OrbitalCommandOverdue": ({"orbital_commands_overdue": 0}, "1x900"),
@@ -149,7 +151,9 @@ def test_export_planner_metrics_and_commands_at_risk(planned_deployment: Deploym
     # read_metrics keeps the series of the last satellite.
     operator = deployment.create_client("operator-1")
     command_id = operator.issue_command(4, BURN, execute_at_ms=operator.get_overview()["time_ms"] + 10 * 3_600_000)
+    wait_until(lambda: read_metrics(deployment).get("orbital_commands_approval_due") == 1)
     deployment.create_client("operator-2").approve_command(command_id)
+    wait_until(lambda: read_metrics(deployment)["orbital_commands_awaiting_approval"] == 0)
     wait_until(lambda: read_metrics(deployment).get("orbital_commands_min_on_time_probability", 0) > 0.9)
     assert read_metrics(deployment)["orbital_commands_at_risk"] == 0
     deployment.kill_nodes("planner|emulator")
@@ -174,6 +178,15 @@ def test_fire_each_alert_only_on_its_condition(tmp_path):
             tests.append({"interval": "1m", "input_series": series, "promql_expr_test": [check]})
     (tmp_path / "tests.yml").write_text(yaml.safe_dump({"rule_files": [str(RULE_FILE)], "tests": tests}))
     subprocess.run(["promtool", "test", "rules", tmp_path / "tests.yml"], check=True)
+
+
+def test_link_each_alert_to_the_runbook_section_that_names_it() -> None:
+    sections = (REPOSITORY / "docs/runbook.md").read_text().split("\n## ")[1:]
+    sections_by_anchor = {section.splitlines()[0].lower().replace(" ", "-"): section for section in sections}
+    for rule in yaml.safe_load(RULE_FILE.read_text())["groups"][0]["rules"]:
+        page, anchor = rule["annotations"]["runbook_url"].split("#")
+        assert page == '{{ or $externalLabels.docs_url "docs" }}/runbook.md'
+        assert f"`{rule['alert']}`" in sections_by_anchor[anchor]
 
 
 HANGING_SYNC_SOURCE = """

@@ -873,8 +873,12 @@ components:
         command_alerts:
           description: The hazardous commands that need an operator. Null until the server has read the logs.
           type: [object, "null"]
-          required: [items, unread_centers]
+          required: [items, approvals, unread_centers]
           properties:
+            approvals:
+              description: Those that await approval.
+              type: array
+              items: { type: object, required: [id, satellite, is_due] }
             items:
               type: array
               items:

@@ -1,6 +1,7 @@
 //! The hazardous commands that need an operator, for the metrics and the console.
 
 use crate::{
+    approval_alerts::AwaitedApproval,
     routes::{apply_campaign_refusals, forecast_reports},
     state::ServerState,
 };
@@ -65,6 +66,7 @@ struct RiskFacts {
 #[derive(Debug, Serialize)]
 pub(crate) struct CommandAlerts {
     pub items: Vec<CommandAlert>,
+    pub approvals: Vec<AwaitedApproval>,
     /// The centers whose commands may be missing.
     pub unread_centers: Vec<NodeId>,
     /// The target and the probability of each approved command that has a forecast.
@@ -103,8 +105,12 @@ async fn collect_alerts(state: &ServerState, risks: &mut BTreeMap<CommandId, Ris
         |unread: &UnreadLog| !unread.is_remainder_read || state.client.get_session().is_log_open(unread.log);
     unread_logs.retain(|unread| may_lack_commands(unread) && unread.has_active_holder(&head.state.registry));
     let unread_centers = BTreeSet::from_iter(UnreadLog::list_centers(&unread_logs).into_iter().chain(evicted_centers));
-    let mut alerts =
-        CommandAlerts { items: Vec::new(), unread_centers: Vec::from_iter(unread_centers), probabilities: Vec::new() };
+    let mut alerts = CommandAlerts {
+        items: Vec::new(),
+        approvals: Vec::new(),
+        unread_centers: Vec::from_iter(unread_centers),
+        probabilities: Vec::new(),
+    };
     let earlier_risks = std::mem::take(risks);
     let plan = state.compute_plan_version();
     for report in &reports {
@@ -115,6 +121,7 @@ async fn collect_alerts(state: &ServerState, risks: &mut BTreeMap<CommandId, Ris
         if report.is_authorized {
             alerts.probabilities.extend(on_time_probability.map(|probability| (satellite, probability)));
         }
+        alerts.approvals.extend(AwaitedApproval::from_report(report, &progress, &head.state, now));
         let risk =
             update_risk(earlier_risks.get(&report.id).copied(), RiskFacts { stage: status.stage, plan }, &progress);
         risks.extend(risk.map(|facts| (report.id, facts)));

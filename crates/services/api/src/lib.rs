@@ -3,6 +3,7 @@
 //! The server is an ordinary verifying client of the ledger, with a key that can read and relay but not author. Users
 //! sign their own submissions and can verify every proof, so a compromised server can withhold or delay, but not forge.
 
+mod approval_alerts;
 mod batches;
 mod blocking;
 mod branch_indexer;

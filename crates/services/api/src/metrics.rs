@@ -181,6 +181,14 @@ const COMMAND_METRICS: &[Metric<Vec<AlertKind>>] = &[
     ),
 ];
 
+/// The source has `is_due` of each of one satellite's awaited approvals.
+const APPROVAL_METRICS: &[Metric<Vec<bool>>] = &[
+    ("commands_awaiting_approval", "Hazardous commands that can still be approved", |flags| Some(flags.len() as u64)),
+    ("commands_approval_due", "Those of them that a further wait delays or puts at risk", |flags| {
+        Some(flags.iter().filter(|is_due| **is_due).count() as u64)
+    }),
+];
+
 const PLANNER_METRICS: &[Metric<ServiceStatus>] = &[
     ("planner_active", "1 if an instance of the planner service holds the lease", |service| {
         Some((service.state == ServiceState::Active).into())
@@ -298,6 +306,12 @@ fn register_commands(registry: &mut Registry, health: &FleetHealth, alerts: &Com
         COMMAND_METRICS,
         &Vec::from_iter(health.satellites.keys().map(label_satellite).zip(&kinds)),
     );
+    let flags = Vec::from_iter(health.satellites.keys().map(|satellite| {
+        let approvals = alerts.approvals.iter().filter(|approval| approval.satellite == *satellite);
+        Vec::from_iter(approvals.map(|approval| approval.is_due))
+    }));
+    let sources = Vec::from_iter(health.satellites.keys().map(label_satellite).zip(&flags));
+    register_metrics(registry, APPROVAL_METRICS, &sources);
     let family = Family::<Labels, Gauge<f64, AtomicU64>>::default();
     for satellite in health.satellites.keys() {
         let commands = alerts.probabilities.iter().filter(|(target, _)| target == satellite);
