@@ -39,7 +39,7 @@ groups:
           summary: "Entries of center {{ $labels.center }} cannot be read, so alerts about them may be missing."
           runbook_url: '{{ or $externalLabels.docs_url "docs" }}/runbook.md#a-center-fails'
       - alert: OrbitalMirrorLag
-        expr: orbital_center_mirror_up unless orbital_center_mirror_lag_seconds <= 5
+        expr: orbital_center_mirror_up unless orbital_center_mirror_lag_seconds <= 5 unless on (center) orbital_center_maintenance == 1
         for: 1m
         labels: { severity: warning }
         annotations:
@@ -59,21 +59,21 @@ groups:
           summary: "Center {{ $labels.center }} has anchored {{ $value }} entries that no other center is known to hold."
           runbook_url: '{{ or $externalLabels.docs_url "docs" }}/runbook.md#a-center-fails'
       - alert: OrbitalCenterStopped
-        expr: orbital_center_accepting == 0
+        expr: orbital_center_accepting == 0 unless on (center) orbital_center_maintenance == 1
         for: 30s
         labels: { severity: critical }
         annotations:
           summary: "Center {{ $labels.center }} cannot acknowledge entries."
           runbook_url: '{{ or $externalLabels.docs_url "docs" }}/runbook.md#a-center-fails'
       - alert: OrbitalValidatorDown
-        expr: (orbital_center_ready_validators or orbital_center_answering_validators) < orbital_center_validators
+        expr: (orbital_center_ready_validators or orbital_center_answering_validators) < orbital_center_validators unless on (center) orbital_center_maintenance == 1
         for: 5m
         labels: { severity: warning }
         annotations:
           summary: "Center {{ $labels.center }} has only {{ $value }} working validators."
           runbook_url: '{{ or $externalLabels.docs_url "docs" }}/runbook.md#a-center-fails'
       - alert: OrbitalGatewayDown
-        expr: orbital_gateway_up == 0
+        expr: orbital_gateway_up == 0 unless on (center) orbital_center_maintenance == 1
         for: 5m
         labels: { severity: warning }
         annotations:
@@ -254,7 +254,7 @@ groups:
           summary: "Satellite {{ $labels.satellite }} keeps missing its passes. No command reaches it from the ground."
           runbook_url: '{{ or $externalLabels.docs_url "docs" }}/runbook.md#a-satellite-is-silent'
       - alert: OrbitalStationSilent
-        expr: orbital_station_silent == 1 unless orbital_station_down == 1
+        expr: orbital_station_silent == 1 unless orbital_station_down == 1 unless on (center) orbital_center_maintenance == 1
         for: 15m
         labels: { severity: info }
         annotations:

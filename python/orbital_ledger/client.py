@@ -356,6 +356,25 @@ class Client:
             "cancel", booking.satellite, booking.peer, booking.start, booking.end, booking.bytes_per_s
         )
 
+    def declare_maintenance(self, center: int, start: datetime | str, end: datetime | str) -> None:
+        """Take a center out of service for a period. It needs the planner role. `get_overview` lists the periods."""
+        self._declare_period("maintenance", center, start, end)
+
+    def withdraw_maintenance(self, center: int, start: datetime | str, end: datetime | str) -> None:
+        """Remove a period from the center's maintenance and outages."""
+        self._declare_period("outage-withdrawal", center, start, end)
+
+    def _declare_period(self, kind: str, node: int, start: datetime | str, end: datetime | str) -> None:
+        start_ms, end_ms = map(self.genesis.convert_to_mission_ms, (start, end))
+        self._log_notice({kind: {"node": node, "start_ms": start_ms, "end_ms": end_ms}}, {"node": node})
+
+    def _log_notice(self, notice: Json, booking_filter: Json) -> None:
+        plan = self._fetch_bookings(booking_filter)
+        entry = self._key.sign_notice(
+            self._genesis, self.principal, bytes.fromhex(plan["base_plan"]), plan["time_ms"], json.dumps(notice)
+        )
+        self._submitter.submit_entries("bookings", [json.loads(entry)])
+
     def _request_booking(
         self, kind: str, satellite: int, peer: int, start: datetime | str, end: datetime | str, bytes_per_s: int
     ) -> Booking:
@@ -363,12 +382,8 @@ class Client:
         end_ms = self.genesis.convert_to_mission_ms(end)
         nodes = {"satellite": min(satellite, peer), "peer": max(satellite, peer)}
         period = {"from_ms": start_ms, "to_ms": end_ms, "node": satellite}
-        plan = self._fetch_bookings(period)
-        notice = json.dumps({kind: [nodes | {"start_ms": start_ms, "end_ms": end_ms, "bytes_per_s": bytes_per_s}]})
-        entry = self._key.sign_notice(
-            self._genesis, self.principal, bytes.fromhex(plan["base_plan"]), plan["time_ms"], notice
-        )
-        self._submitter.submit_entries("bookings", [json.loads(entry)])
+        booking = nodes | {"start_ms": start_ms, "end_ms": end_ms, "bytes_per_s": bytes_per_s}
+        self._log_notice({kind: [booking]}, period)
         # The request reaches the gateways, which the server asks, after its receipt.
         deadline = time.monotonic() + self._transport.timeout_s
         while time.monotonic() < deadline:

@@ -98,6 +98,17 @@ FURTHER_CASES = {
     "OrbitalQuorumMargin": (FLEET_OF_FOUR, "3x900"),
     "OrbitalValidatorDown": ({"orbital_center_answering_validators": 7, "orbital_center_validators": 7}, "4x900"),
 }
+# The alert fires only once the maintenance has ended.
+MAINTENANCE_CASES = [
+    (alert, ({"orbital_center_maintenance": 1, **series}, "0x900"))
+    for alert, series in {
+        "OrbitalCenterStopped": {"orbital_center_accepting": 0},
+        "OrbitalValidatorDown": {"orbital_center_answering_validators": 0, "orbital_center_validators": 7},
+        "OrbitalGatewayDown": {"orbital_gateway_up": 0},
+        "OrbitalMirrorLag": {"orbital_center_mirror_up": 0},
+        "OrbitalStationSilent": {"orbital_station_silent": 1},
+    }.items()
+]
 # A node or the server restarts shortly before the evaluation at minute 780, or its series has gaps.
 RESTART_CASES = [
     ("OrbitalScrubError", ({"orbital_validator_scrub_errors": 5}, "5x765 stale _x3 2x100")),
@@ -168,7 +179,7 @@ def test_export_planner_metrics_and_commands_at_risk(planned_deployment: Deploym
 def test_fire_each_alert_only_on_its_condition(tmp_path):
     assert CASES.keys() == {rule["alert"] for rule in yaml.safe_load(RULE_FILE.read_text())["groups"][0]["rules"]}
     tests = []
-    for alert, (healthy, faulty_values) in [*CASES.items(), *FURTHER_CASES.items(), *RESTART_CASES]:
+    for alert, (healthy, faulty_values) in [*CASES.items(), *FURTHER_CASES.items(), *MAINTENANCE_CASES, *RESTART_CASES]:
         for is_faulty in (False, True):
             series = [{"series": name, "values": f"{value}x900"} for name, value in healthy.items()]
             if is_faulty:

@@ -8,9 +8,18 @@ use orbital_client::{Client, ClientError, Submitter, Timeouts};
 use orbital_config::{ClientProfile, ConfigFile, UtcScale};
 use orbital_contact_plan::NodeNames;
 use orbital_orders::{Dictionaries, DraftContext};
-use orbital_protocol::{CommandId, CommandOrder, LogId, MissionTime, NodeId, Role};
+use orbital_protocol::{CommandId, CommandOrder, LogId, MissionTime, NodeId, Role, ledger::list_mirror_centers};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
+
+/// Without an answer in this time, a session assumes that no center is in maintenance.
+const MAINTENANCE_READ_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum CenterSelection {
+    Fixed,
+    Failover,
+}
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Client")]
@@ -24,7 +33,7 @@ pub struct ClientArguments {
     /// The directory of a local cluster.
     #[arg(long, global = true, env = "ORBITAL_CLUSTER", default_value = "cluster")]
     cluster: PathBuf,
-    /// The center's number [default: the profile's]. `plan expedite --plan` also takes a station's name.
+    /// The center's number [default: the profile's, or to log something another one while that is down]. `plan expedite --plan` also takes a station's name.
     #[arg(long, global = true)]
     center: Option<String>,
     /// How long to wait for each answer of the center.
@@ -93,12 +102,32 @@ impl ClientArguments {
         &self,
         run_action: impl AsyncFnOnce(&ClientSession) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
-        self.run_session_from_saved_head(async |session| {
+        self.run_session_at(CenterSelection::Fixed, run_action)
+    }
+
+    /// Does what [`Self::run_session`] does, for an action that logs something. Without --center, it uses another center if
+    /// the profile's is in maintenance or takes no entries. The choice precedes the action, so nothing is sent twice.
+    pub fn run_session_with_failover(
+        &self,
+        run_action: impl AsyncFnOnce(&ClientSession) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        self.run_session_at(CenterSelection::Failover, run_action)
+    }
+
+    pub fn run_session_at(
+        &self,
+        selection: CenterSelection,
+        run_action: impl AsyncFnOnce(&ClientSession) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        self.run_with_client(async |session| {
             session.client.refresh_head(session.center).await.map_err(|error| match error {
                 ClientError::Timeout { .. } => anyhow!(error)
                     .context("the center is unreachable; is the cluster up? `orbital cluster status` shows it"),
                 error => error.into(),
             })?;
+            if selection == CenterSelection::Failover && self.center.is_none() {
+                session.center = session.select_center().await?;
+            }
             run_action(session).await
         })
     }
@@ -107,6 +136,13 @@ impl ClientArguments {
     pub fn run_session_from_saved_head(
         &self,
         run_action: impl AsyncFnOnce(&ClientSession) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        self.run_with_client(async |session| run_action(session).await)
+    }
+
+    fn run_with_client(
+        &self,
+        run_action: impl AsyncFnOnce(&mut ClientSession) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         let profile = self.read_profile()?;
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
@@ -117,8 +153,8 @@ impl ClientArguments {
             )?;
             let center = self.get_selected_center()?.unwrap_or(profile.center);
             let utc = UtcScale::from_genesis(client.get_session().get_genesis());
-            let session = ClientSession { client, profile, center, is_json: self.json, utc, timeout: self.timeout, dictionaries: Default::default() };
-            let result = run_action(&session).await;
+            let mut session = ClientSession { client, profile, center, is_json: self.json, utc, timeout: self.timeout, dictionaries: Default::default() };
+            let result = run_action(&mut session).await;
             for log in session.client.get_session().list_mirrored_logs() {
                 eprintln!("warning: the validators of {log} are unreachable; a mirror answered, which may lack the newest entries");
             }
@@ -145,6 +181,24 @@ pub fn describe_unread_status(noun: &str, id: CommandId) -> String {
 }
 
 impl ClientSession {
+    async fn select_center(&self) -> anyhow::Result<NodeId> {
+        let home = self.center;
+        if list_mirror_centers(&self.client.get_session().get_head().state.registry, home).is_empty() {
+            return Ok(home);
+        }
+        let read = self.client.fetch_centers_in_maintenance(self.get_time()?);
+        let avoided =
+            tokio::time::timeout(MAINTENANCE_READ_TIMEOUT, read).await.ok().and_then(Result::ok).unwrap_or_default();
+        let center = self.client.select_center(home, &avoided, self.timeout / 2).await;
+        if center != home {
+            let cause = if avoided.contains(&home) { "is in maintenance" } else { "takes no entries" };
+            eprintln!(
+                "warning: center {home} {cause}; using center {center}, which `get` and `log` read with --center {center}"
+            );
+        }
+        Ok(center)
+    }
+
     pub fn get_time(&self) -> anyhow::Result<MissionTime> {
         Ok(self.profile.read_clock()?.get_time())
     }

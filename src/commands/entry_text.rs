@@ -121,6 +121,7 @@ fn format_notice(notice: &Notice, utc: UtcScale) -> String {
     };
     match notice {
         Notice::Outage(period) => format!("outage of {}", format_period(period)),
+        Notice::Maintenance(period) => format!("maintenance of {}", format_period(period)),
         Notice::OutageWithdrawal(period) => format!("withdrawal of the outages of {}", format_period(period)),
         Notice::Book(passes) => format!("request to book {} passes", passes.len()),
         Notice::Cancel(passes) => format!("request to cancel {} passes", passes.len()),

@@ -96,7 +96,7 @@ fn hash_capture(satellite: NodeId, path: &Path, layout: CaptureLayout) -> anyhow
 pub fn run_command(Arguments { content, client }: Arguments) -> anyhow::Result<()> {
     let mut entries = content.create_entries()?.peekable();
     let total_count = entries.len();
-    client.run_session(async |session| {
+    client.run_session_with_failover(async |session| {
         // The ledger accepts any number, because a retired satellite's telemetry must still be logged.
         if let Some(Ok(Entry::Telemetry { satellite, .. } | Entry::CommandRecord { satellite, .. })) = entries.peek()
             && session.client.get_session().get_head().state.registry.get_node_keys(*satellite).is_none()

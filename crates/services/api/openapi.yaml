@@ -521,7 +521,7 @@ paths:
     parameters: [{ $ref: "#/components/parameters/Center" }]
     post:
       operationId: requestBookings
-      summary: Log a submission of notices that add or cancel bookings, or declare outages. Needs the planner role.
+      summary: Log a submission of notices that add or cancel bookings, or declare outages or maintenance. Needs the planner role.
       requestBody: { $ref: "#/components/requestBodies/Submission" }
       responses: *submitted
 
@@ -858,7 +858,7 @@ components:
           properties: { state: { enum: [reachable, at-risk, lost, unknown] } }
     Overview:
       type: object
-      required: [time_ms, clock_speed, genesis_hash, head, satellites, quorum_size, has_witness_votes, retired_centers, age_ms, head_age_ms, blocks_in_flight, centers, forks, center_alerts, has_plan, health, planner, outages, command_alerts]
+      required: [time_ms, clock_speed, genesis_hash, head, satellites, quorum_size, has_witness_votes, retired_centers, age_ms, head_age_ms, blocks_in_flight, centers, forks, center_alerts, has_plan, health, planner, outages, maintenance, command_alerts]
       properties:
         planner:
           description: The planner service. While it is active, its first instance books. Null if no gateway answers.
@@ -869,6 +869,7 @@ components:
             instances:
               type: array
               items: { type: object, required: [instance, term, expires_at_ms, input_error, cycle_error, element_age_h, endpoint_errors] }
+        maintenance: { type: [array, "null"], items: { type: object, required: [node, start_ms, end_ms] } }
         outages: { type: [array, "null"], items: { type: object, required: [node, start_ms, end_ms] } }
         command_alerts:
           description: The hazardous commands that need an operator. Null until the server has read the logs.

@@ -2,7 +2,7 @@
 
 mod review;
 
-use super::client_session::{ClientArguments, ClientSession};
+use super::client_session::{CenterSelection, ClientArguments, ClientSession};
 use super::command::{ApproveArguments, CommandView, POLL_INTERVAL, TrackArguments, require_no_conflict, upload_image};
 use super::history_file::format_signers;
 use super::input::{parse_hash, read_image};
@@ -52,7 +52,9 @@ enum Action {
 }
 
 pub fn run_command(Arguments { action, client }: Arguments) -> anyhow::Result<()> {
-    client.run_session(async |session| match action {
+    let is_read = matches!(action, Action::Status(_) | Action::List { .. });
+    let selection = if is_read { CenterSelection::Fixed } else { CenterSelection::Failover };
+    client.run_session_at(selection, async |session| match action {
         Action::Issue { file, dry_run } => issue_campaign(session, &file, dry_run).await,
         Action::Status(arguments) => report_campaign(session, arguments).await,
         Action::Approve(ApproveArguments { track: arguments, allow_conflicts }) => {

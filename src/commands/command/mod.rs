@@ -19,7 +19,7 @@ pub use view::CommandView;
 
 pub use history::warn_of_unread_logs;
 
-use super::client_session::ClientArguments;
+use super::client_session::{CenterSelection, ClientArguments};
 use super::input::parse_hash;
 use issue::{IssueArguments, approve_command, issue_command};
 use orbital_protocol::CommandId;
@@ -111,7 +111,16 @@ pub struct ApproveArguments {
 }
 
 pub fn run_command(Arguments { action, client }: Arguments) -> anyhow::Result<()> {
-    client.run_session(async |session| match action {
+    let selection = match action {
+        Action::Upload { .. }
+        | Action::Attachments { .. }
+        | Action::Clocks
+        | Action::Dictionary { .. }
+        | Action::Status(_)
+        | Action::History(_) => CenterSelection::Fixed,
+        _ => CenterSelection::Failover,
+    };
+    client.run_session_at(selection, async |session| match action {
         Action::Issue(arguments) => issue_command(session, *arguments).await,
         Action::Approve(ApproveArguments { track, allow_conflicts }) => {
             approve_command(session, track.id, allow_conflicts).await?;

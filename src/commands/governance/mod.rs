@@ -117,9 +117,11 @@ pub fn run_command(Arguments { step }: Arguments) -> anyhow::Result<()> {
             client.run_session(async |session| draft_action(session, &file, &action, consent).await)
         }
         Step::Sign { file, key, genesis, void_commands } => sign_operation(&file, &key, &genesis, void_commands),
-        Step::Submit { file, wait, skipped_centers, consent, client } => client.run_session(async |session| {
-            submit::submit_operation(session, &file, wait, &skipped_centers, consent).await
-        }),
+        Step::Submit { file, wait, skipped_centers, consent, client } => {
+            client.run_session_with_failover(async |session| {
+                submit::submit_operation(session, &file, wait, &skipped_centers, consent).await
+            })
+        }
     }
 }
 

@@ -28,6 +28,9 @@ pub struct Arguments {
     /// Declare the node available in the period instead [default end: that of its last outage].
     #[arg(long, group = "period")]
     withdraw: bool,
+    /// The whole center is unavailable: clients also use other centers, and its alerts stay quiet.
+    #[arg(long, conflicts_with = "withdraw")]
+    maintenance: bool,
     #[command(flatten)]
     name_options: NameOptions,
     #[command(flatten)]
@@ -35,7 +38,7 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    arguments.client.run_session(async |session| declare_outage(session, &arguments).await)
+    arguments.client.run_session_with_failover(async |session| declare_outage(session, &arguments).await)
 }
 
 async fn declare_outage(session: &ClientSession, arguments: &Arguments) -> anyhow::Result<()> {
@@ -57,7 +60,11 @@ async fn declare_outage(session: &ClientSession, arguments: &Arguments) -> anyho
         }
     };
     let period = NodePeriod { node, start, end };
-    let notice = if arguments.withdraw { Notice::OutageWithdrawal(period) } else { Notice::Outage(period) };
+    let notice = match (arguments.withdraw, arguments.maintenance) {
+        (true, _) => Notice::OutageWithdrawal(period),
+        (false, true) => Notice::Maintenance(period),
+        (false, false) => Notice::Outage(period),
+    };
     notice.validate_fields(registry, now)?;
     log_notices(session, &plan, &[notice]).await?;
     warn_of_pending_voiding(session, registry).await?;
@@ -65,14 +72,15 @@ async fn declare_outage(session: &ClientSession, arguments: &Arguments) -> anyho
     let outage = NodePeriod { node, start: start.max(now), end };
     let pass_count = plan.current.list_passes().iter().filter(|pass| outage.affects_pass(pass)).count();
     let result = serde_json::json!({
-        "outage": period, "is_withdrawn": arguments.withdraw, "booked_pass_count": pass_count, "planner": summary.service,
+        "outage": period, "is_withdrawn": arguments.withdraw, "is_maintenance": arguments.maintenance,
+        "booked_pass_count": pass_count, "planner": summary.service,
     });
     let verb = if arguments.withdraw { "Withdrawn" } else { "Declared" };
     let effect = match summary.service.state {
         ServiceState::Active => "The planner service now reschedules that period.".to_owned(),
         _ => format!("{} No pass moves until an instance runs.", format_service(&summary.service)),
     };
-    let outage = format_outage(&period, &names, session.utc);
+    let outage = format_outage(&period, arguments.maintenance, &names, session.utc);
     session
         .print_result(&result, format!("{verb}: {outage}, in which {pass_count} of its passes are booked.\n{effect}"))
 }

@@ -26,7 +26,13 @@ pub(super) fn format_service(status: &ServiceStatus) -> String {
     lines.join("\n")
 }
 
-pub(super) fn format_outage(&NodePeriod { node, start, end }: &NodePeriod, names: &NodeNames, utc: UtcScale) -> String {
+pub(super) fn format_outage(
+    &NodePeriod { node, start, end }: &NodePeriod,
+    is_maintenance: bool,
+    names: &NodeNames,
+    utc: UtcScale,
+) -> String {
     let node = super::health::format_node_name(names, node);
-    format!("outage of {node} from {} to {}", utc.format_time(start), utc.format_time(end))
+    let kind = if is_maintenance { "maintenance" } else { "outage" };
+    format!("{kind} of {node} from {} to {}", utc.format_time(start), utc.format_time(end))
 }

@@ -37,7 +37,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         let pass_count = remaining.list_contact_pairs().count();
         let change_count = plan.list_differences().count();
         let health = session.client.get_fleet_health(&plan.current, now).await;
-        let NoticeSummary { service, outages, .. } = NoticeSummary::from_changes(&plan.changes, now);
+        let NoticeSummary { service, outages, maintenance, .. } = NoticeSummary::from_changes(&plan.changes, now);
         let site_plan = arguments.sites.as_deref().map(|path| loader.read_plan(path)).transpose()?.unwrap_or_default();
         let sites = site_plan.get_sites();
         let sites = Vec::from_iter(sites.list_sites().iter().zip(health.assess_sites(now, sites)));
@@ -47,13 +47,17 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         let result = serde_json::json!({
             "base_plan": registry.contact_plan.digest, "change_count": change_count, "remaining_pass_count": pass_count,
             "ends_at": ends_at, "is_ending": is_ending(ends_at, now), "health": health, "planner": service,
-            "outages": outages, "sites": Vec::from_iter(site_rows),
+            "outages": outages, "maintenance": maintenance, "sites": Vec::from_iter(site_rows),
         });
         let end = describe_plan_end(session.utc, ends_at, now);
         let quorum = format_quorum(&health);
         let mut nodes = format_nodes(&health, loader.get_context());
         nodes.extend(sites.iter().map(|(site, health)| format_site(site, health)));
-        nodes.extend(outages.iter().map(|outage| format_outage(outage, &loader.get_context().names, session.utc)));
+        let other_outages = outages.iter().filter(|outage| !maintenance.contains(outage));
+        let periods =
+            maintenance.iter().map(|period| (period, true)).chain(other_outages.map(|period| (period, false)));
+        let names = &loader.get_context().names;
+        nodes.extend(periods.map(|(period, is_maintenance)| format_outage(period, is_maintenance, names, session.utc)));
         let nodes = nodes.join("\n  ");
         let service = format_service(&service);
         session.print_result(

@@ -53,7 +53,7 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    arguments.client.run_session(async |session| update_plan(session, &arguments).await)
+    arguments.client.run_session_with_failover(async |session| update_plan(session, &arguments).await)
 }
 
 async fn update_plan(session: &ClientSession, arguments: &Arguments) -> anyhow::Result<()> {

@@ -30,7 +30,10 @@ pub async fn describe_voided_notices(
     let now = session.get_time()?;
     let [current, remaining] = [&plan.changes, &remaining].map(|changes| NoticeSummary::from_changes(changes, now));
     let outages = current.outages.iter().filter(|outage| !remaining.outages.contains(outage));
-    let mut subjects = Vec::from_iter(outages.map(|outage| format_outage(outage, &NodeNames::default(), session.utc)));
+    let mut subjects =
+        Vec::from_iter(outages.map(|outage| {
+            format_outage(outage, current.maintenance.contains(outage), &NodeNames::default(), session.utc)
+        }));
     let requests =
         current.list_requests().filter(|request| remaining.find_request(&request.booking.pass) != Some(request));
     let pass_count = requests.count();

@@ -2,7 +2,7 @@
 
 use crate::{Client, ClientError};
 use futures::stream::{FuturesUnordered, StreamExt};
-use orbital_contact_plan::{ContactPlan, FleetPlan, Notice};
+use orbital_contact_plan::{ContactPlan, FleetPlan, Notice, NoticeSummary};
 use orbital_protocol::codec::Statement;
 use orbital_protocol::gateway::{GatewayRequest, GatewayResponse};
 use orbital_protocol::*;
@@ -103,6 +103,28 @@ impl Client {
         let mut plan = FleetPlan::new(base, digest, changes);
         plan.unlisted_changes = unlisted_changes;
         Ok(plan)
+    }
+
+    /// Returns the centers that are in maintenance at `now`, by the signed notices of the first gateway that answers.
+    pub async fn fetch_centers_in_maintenance(&self, now: MissionTime) -> Result<Vec<NodeId>, ClientError> {
+        let accept_changes = |response| match response {
+            GatewayResponse::PlanChanges(changes) if changes.len() <= MAX_PLAN_CHANGE_COUNT => Some(changes),
+            _ => None,
+        };
+        let mut listed = self.query_gateways(GatewayRequest::GetPlanChanges, 1, accept_changes).await?.swap_remove(0).1;
+        listed.retain(|signed| {
+            matches!(
+                Notice::from_change(&signed.change),
+                Some((Notice::Maintenance(_) | Notice::OutageWithdrawal(_), _))
+            )
+        });
+        let mut changes = PlanChangeSet::default();
+        changes.set_registry(&self.get_session().get_head().state.registry);
+        for signed in listed {
+            let _obsolete_or_invalid = changes.insert_change(self.get_session().get_context(), now, signed);
+        }
+        let periods = NoticeSummary::from_changes(&changes, now).maintenance.into_iter();
+        Ok(periods.filter(|period| period.start <= now).map(|period| period.node).collect())
     }
 
     async fn fetch_base_plan(&self, registry: &Registry) -> Result<ContactPlan, ClientError> {

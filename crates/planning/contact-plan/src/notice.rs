@@ -5,7 +5,7 @@
 
 use crate::{MissionTime, NodeId, Pass, PassBooking, ScheduleId};
 use borsh::{BorshDeserialize, BorshSerialize};
-use orbital_protocol::{Hash, PlanChange, PrincipalId, Registry, codec};
+use orbital_protocol::{FleetFormat, Hash, PlanChange, PrincipalId, Registry, codec};
 use serde::{Deserialize, Serialize};
 
 const FORMAT_VERSION: u8 = 2;
@@ -25,7 +25,7 @@ const OFFERS_TAG: u8 = 6;
 #[serde(rename_all = "kebab-case")]
 pub enum Notice {
     Outage(NodePeriod),
-    /// Removes this period from earlier outages.
+    /// Removes this period from earlier outages and maintenance.
     OutageWithdrawal(NodePeriod),
     /// The planner service books these passes, and never cancels them.
     Book(Vec<PassBooking>),
@@ -40,6 +40,8 @@ pub enum Notice {
     /// What the planner service would book for a hazardous command that is logged soon. It needs format 4, and no pass carries it.
     #[serde(skip_deserializing)]
     UplinkOffers(Vec<UplinkOffer>),
+    /// An outage of a whole center, which clients and alerts also respect. It needs format 4.
+    Maintenance(NodePeriod),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
@@ -100,6 +102,10 @@ pub struct RequestRefusal {
 pub enum NoticeError {
     #[error("node {0} is not a satellite or center of the fleet")]
     UnknownNode(NodeId),
+    #[error("node {0} is a satellite, and only a center can be in maintenance; declare an outage")]
+    NotCenter(NodeId),
+    #[error("maintenance needs format 4; declare an outage")]
+    OldFormat,
     #[error(
         "satellite is {0} and peer is {1}; expected a satellite, and a center or a satellite with a greater number"
     )]
@@ -135,7 +141,7 @@ impl Notice {
     /// Returns the change that `planner` signs. It expires when the notice has no more effect.
     pub fn create_change(&self, planner: PrincipalId, base_plan: Hash, issued_at: MissionTime) -> PlanChange {
         let expires_at = match self {
-            Self::Outage(period) | Self::OutageWithdrawal(period) => period.end,
+            Self::Outage(period) | Self::OutageWithdrawal(period) | Self::Maintenance(period) => period.end,
             Self::Book(bookings) | Self::Cancel(bookings) => {
                 bookings.iter().map(|booking| booking.pass.end).max().unwrap_or(issued_at)
             }
@@ -156,6 +162,9 @@ impl Notice {
     pub fn validate_fields(&self, registry: &Registry, now: MissionTime) -> Result<(), NoticeError> {
         match self {
             Self::Outage(period) | Self::OutageWithdrawal(period) => period.validate_fields(registry, now),
+            Self::Maintenance(period) if period.node.is_satellite() => Err(NoticeError::NotCenter(period.node)),
+            Self::Maintenance(_) if registry.get_format() < FleetFormat::V4 => Err(NoticeError::OldFormat),
+            Self::Maintenance(period) => period.validate_fields(registry, now),
             Self::Book(passes) | Self::Cancel(passes) => {
                 if !(1..=MAX_NOTICE_PASS_COUNT).contains(&passes.len()) {
                     return Err(NoticeError::PassCount(passes.len()));

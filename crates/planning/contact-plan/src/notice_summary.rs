@@ -22,6 +22,8 @@ pub struct PlannerCountError(usize);
 pub struct NoticeSummary {
     /// Sorted. Those of one node do not overlap.
     pub outages: Vec<NodePeriod>,
+    /// Likewise. `outages` covers each of these periods.
+    pub maintenance: Vec<NodePeriod>,
     /// By their nodes. Those of one pair do not overlap.
     requests: BTreeMap<[NodeId; 2], Vec<BookingRequest>>,
     /// The bookings that a later one overlaps. If that one is not met, the plan still has their passes.
@@ -108,11 +110,15 @@ impl NoticeSummary {
             let Some((notice, issued_at)) = Notice::from_change(change) else { continue };
             let is_cancellation = matches!(notice, Notice::Cancel(_));
             match notice {
-                Notice::Outage(period) => {
-                    summary.withdraw_outage(period);
-                    summary.outages.push(period);
+                Notice::Outage(period) => insert_period(&mut summary.outages, period),
+                Notice::Maintenance(period) => {
+                    insert_period(&mut summary.outages, period);
+                    insert_period(&mut summary.maintenance, period);
                 }
-                Notice::OutageWithdrawal(period) => summary.withdraw_outage(period),
+                Notice::OutageWithdrawal(period) => {
+                    remove_period(&mut summary.outages, period);
+                    remove_period(&mut summary.maintenance, period);
+                }
                 Notice::Book(bookings) | Notice::Cancel(bookings) => {
                     for booking in bookings.into_iter().filter(|booking| now < booking.pass.end) {
                         let is_withdrawal = is_cancellation && requested_passes.contains(&booking.pass);
@@ -135,8 +141,10 @@ impl NoticeSummary {
                 Notice::UrgentBookings(_) | Notice::UplinkOffers(_) => {}
             }
         }
-        summary.outages.retain(|outage| outage.start.max(now) < outage.end);
-        summary.outages.sort_unstable();
+        for periods in [&mut summary.outages, &mut summary.maintenance] {
+            periods.retain(|period| period.start.max(now) < period.end);
+            periods.sort_unstable();
+        }
         summary.service.apply_heartbeats(heartbeats, now);
         summary
     }
@@ -239,15 +247,19 @@ impl NoticeSummary {
         };
         BookingStatus { booking, state, requested_by: request.map(|request| request.principal), reason }
     }
+}
 
-    fn withdraw_outage(&mut self, period: NodePeriod) {
-        let overlaps = |outage: &mut NodePeriod| {
-            outage.node == period.node && outage.start < period.end && period.start < outage.end
-        };
-        for outage in Vec::from_iter(self.outages.extract_if(.., overlaps)) {
-            let remainders = [NodePeriod { end: period.start, ..outage }, NodePeriod { start: period.end, ..outage }];
-            self.outages.extend(remainders.into_iter().filter(|remainder| remainder.start < remainder.end));
-        }
+fn insert_period(periods: &mut Vec<NodePeriod>, period: NodePeriod) {
+    remove_period(periods, period);
+    periods.push(period);
+}
+
+fn remove_period(periods: &mut Vec<NodePeriod>, period: NodePeriod) {
+    let overlaps =
+        |other: &mut NodePeriod| other.node == period.node && other.start < period.end && period.start < other.end;
+    for other in Vec::from_iter(periods.extract_if(.., overlaps)) {
+        let remainders = [NodePeriod { end: period.start, ..other }, NodePeriod { start: period.end, ..other }];
+        periods.extend(remainders.into_iter().filter(|remainder| remainder.start < remainder.end));
     }
 }
 

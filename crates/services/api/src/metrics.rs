@@ -3,7 +3,7 @@
 use crate::command_alerts::{AlertKind, CommandAlerts};
 use crate::overview::{CenterOverview, Overview};
 use orbital_client::{FleetHealth, NodeHealth, NodeState, QuorumState, ValidatorStatus};
-use orbital_contact_plan::{InstanceReport, ServiceState, ServiceStatus};
+use orbital_contact_plan::{InstanceReport, NodePeriod, ServiceState, ServiceStatus};
 use orbital_net::gateway::GatewayStatus;
 use orbital_protocol::{ChainStatus, NodeId, ValidatorId, ledger::ValidatorDiagnostics};
 use prometheus_client::{
@@ -155,6 +155,11 @@ const NODE_METRICS: &[Metric<NodeHealth>] = &[
 
 const OUTAGE_METRICS: &[Metric<bool>] =
     &[("declared_outage", "1 during an outage that an operator has declared", |is_declared| {
+        Some((*is_declared).into())
+    })];
+
+const MAINTENANCE_METRICS: &[Metric<bool>] =
+    &[("center_maintenance", "1 during maintenance that an operator has declared", |is_declared| {
         Some((*is_declared).into())
     })];
 
@@ -331,11 +336,19 @@ fn register_planner(registry: &mut Registry, service: &ServiceStatus) {
 
 fn register_health(registry: &mut Registry, overview: &Overview, gateways: &[(Labels, &GatewayStatus)]) {
     let health = &overview.report.health;
+    let has_begun = |periods: &[NodePeriod], node: &NodeId| {
+        periods.iter().any(|period| period.node == *node && period.start <= overview.time_ms)
+    };
     let voter_counts = Vec::from_iter(gateways.iter().map(|(_, gateway)| {
         gateway.satellite_last_vote_heights.iter().filter(|(satellite, _)| health.is_voting(*satellite)).count() as u64
     }));
     let gateway_labels = gateways.iter().map(|(labels, _)| labels.clone());
     register_metrics(registry, VOTER_METRICS, &Vec::from_iter(gateway_labels.zip(&voter_counts)));
+    if let Some(periods) = &overview.report.maintenance {
+        let declarations = Vec::from_iter(health.stations.keys().map(|center| has_begun(periods, center)));
+        let labels = health.stations.keys().map(|center| vec![("center", center.to_string())]);
+        register_metrics(registry, MAINTENANCE_METRICS, &Vec::from_iter(labels.zip(&declarations)));
+    }
     for (prefix, label, nodes) in
         [("satellite", "satellite", &health.satellites), ("station", "center", &health.stations)]
     {
@@ -343,9 +356,7 @@ fn register_health(registry: &mut Registry, overview: &Overview, gateways: &[(La
         let sources = Vec::from_iter(nodes.keys().map(label_node).zip(nodes.values()));
         register_metrics(registry.sub_registry_with_prefix(prefix), NODE_METRICS, &sources);
         let Some(outages) = &overview.report.outages else { continue };
-        let is_declared =
-            |node: &NodeId| outages.iter().any(|outage| outage.node == *node && outage.start <= overview.time_ms);
-        let declarations = Vec::from_iter(nodes.keys().map(is_declared));
+        let declarations = Vec::from_iter(nodes.keys().map(|node| has_begun(outages, node)));
         let sources = Vec::from_iter(nodes.keys().map(label_node).zip(&declarations));
         register_metrics(registry.sub_registry_with_prefix(prefix), OUTAGE_METRICS, &sources);
     }

@@ -54,9 +54,10 @@ pub(crate) struct FleetReport {
     /// False if the plan could not be read. Every next pass is then unknown.
     pub has_plan: bool,
     pub health: FleetHealth,
-    /// `None` if no gateway answers, like `outages`.
+    /// `None` if no gateway answers, like `outages` and `maintenance`.
     pub planner: Option<ServiceStatus>,
     pub outages: Option<Vec<NodePeriod>>,
+    pub maintenance: Option<Vec<NodePeriod>>,
     #[serde(skip)]
     pub next_passes: BTreeMap<NodeId, Downlink>,
 }
@@ -187,6 +188,7 @@ pub(crate) async fn refresh_overview(state: Arc<ServerState>) {
             has_plan: notices.is_some(),
             health,
             outages: notices.as_ref().map(|notices| notices.outages.clone()),
+            maintenance: notices.as_ref().map(|notices| notices.maintenance.clone()),
             planner: notices.map(|notices| notices.service),
             next_passes,
         })));

@@ -104,20 +104,45 @@ impl SubmissionRoute {
         let _has_timed_out = timeout(self.failover_timeout, wait_for_fork).await;
         loop {
             let centers = list_mirror_centers(&client.get_session().get_head().state.registry, self.get_center());
-            let probes = Vec::from_iter(centers.into_iter().zip(0..).map(|(center, rank)| {
-                Box::pin(async move {
-                    sleep(PROBE_STAGGER * rank).await;
-                    fetch_sequence_bound(client, center).await
-                })
-            }));
-            if !probes.is_empty()
-                && let Ok((bound, _)) = select_ok(probes).await
-            {
-                return bound.log.center;
+            if let Some(center) = probe_centers(client, &centers).await {
+                return center;
             }
             sleep(RETRY_DELAY).await;
         }
     }
+}
+
+impl Client {
+    /// Returns the center at which to submit: `preferred`, unless it is in `avoided` or does not answer with an open log
+    /// within `probe_timeout`, and another one does. A center in `avoided` is the last choice.
+    pub async fn select_center(&self, preferred: NodeId, avoided: &[NodeId], probe_timeout: Duration) -> NodeId {
+        let others = list_mirror_centers(&self.get_session().get_head().state.registry, preferred);
+        if others.is_empty() {
+            return preferred;
+        }
+        let (avoided_others, others): (Vec<_>, Vec<_>) = others.into_iter().partition(|other| avoided.contains(other));
+        let mut groups = [vec![preferred], others, avoided_others];
+        if avoided.contains(&preferred) {
+            groups.swap(0, 1);
+        }
+        for centers in groups {
+            if let Ok(Some(center)) = timeout(probe_timeout, probe_centers(self, &centers)).await {
+                return center;
+            }
+        }
+        preferred
+    }
+}
+
+/// Returns the first of `centers` that answers with an open log.
+async fn probe_centers(client: &Client, centers: &[NodeId]) -> Option<NodeId> {
+    let probes = Vec::from_iter(centers.iter().zip(0..).map(|(center, rank)| {
+        Box::pin(async move {
+            sleep(PROBE_STAGGER * rank).await;
+            fetch_sequence_bound(client, *center).await
+        })
+    }));
+    if probes.is_empty() { None } else { Some(select_ok(probes).await.ok()?.0.log.center) }
 }
 
 fn get_open_log(client: &Client, center: NodeId) -> Result<LogId, ClientError> {

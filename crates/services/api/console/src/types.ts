@@ -30,6 +30,7 @@ export interface Overview {
   health: FleetHealth;
   planner: { state: "unused" | "active" | "down"; instances: PlannerInstance[] } | null;
   outages: { node: number; start_ms: number; end_ms: number }[] | null;
+  maintenance: { node: number; start_ms: number; end_ms: number }[] | null;
   command_alerts: { items: CommandAlert[]; approvals: { id: string; satellite: number; is_due: boolean }[] } | null;
 }
 

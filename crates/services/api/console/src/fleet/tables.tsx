@@ -7,6 +7,14 @@ import { ScrollArea, Table } from "../ui/elements";
 import { formatCount, formatDuration, formatPreciseDuration } from "../ui/format";
 import { Status } from "../ui/Status";
 import { LastContact, NextPass, NodeStatus } from "./health";
+import { useCentersInMaintenance } from "./maintenance";
+
+function CenterState({ center, state }: { center: number; state: string }): VNode {
+  if (useCentersInMaintenance().includes(center) && state !== "forked") {
+    return <Status severity="neutral" text={`in maintenance, ${state}`} />;
+  }
+  return <Status severity={state === "accepting" ? "good" : "bad"} text={state} />;
+}
 
 const MAX_CLOCK_OFFSET_MS = 30_000;
 /** The threshold of the alert `OrbitalMirrorLag`. */
@@ -20,7 +28,7 @@ export const CenterTable = (): VNode => (
     columns={{
       Center: (row) => row.center,
       Epoch: (row) => row.epoch,
-      State: (row) => <Status severity={row.state === "accepting" ? "good" : "bad"} text={row.state} />,
+      State: (row) => <CenterState center={row.center} state={row.state} />,
       Validators: (row) => <ValidatorCount center={row} />,
       Gateway: (row) =>
         row.gateway ? <Status severity="good" text="up" /> : <Status severity="bad" text="no answer" />,

@@ -6,6 +6,7 @@ import { useContext, useEffect, useRef, useState } from "preact/hooks";
 import { hasErrorCode } from "../api";
 import { CancellationAlert } from "../commands/labels";
 import { OrderView } from "../commands/OrderView";
+import { useCentersInMaintenance } from "../fleet/maintenance";
 import { useOverview, useSession } from "../session";
 import type { LoggedEntry } from "../types";
 import { Alert, Select } from "../ui/elements";
@@ -30,7 +31,10 @@ export function Review({ operation, draft, isCurrent, preferredCenter, onEnd }: 
   const { centers } = useOverview();
   const signer = useContext(SignerContext);
   const isStale = useContext(StaleContext);
-  const accepting = centers.filter(({ state }) => state === "accepting").map(({ center }) => center);
+  const avoided = useCentersInMaintenance();
+  const accepting = centers
+    .filter(({ center, state }) => state === "accepting" && !avoided.includes(center))
+    .map(({ center }) => center);
   const [center, setCenter] = useState(
     accepting.find((center) => center === preferredCenter) ?? accepting[0] ?? preferredCenter,
   );
