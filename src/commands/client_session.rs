@@ -8,12 +8,15 @@ use orbital_client::{Client, ClientError, Submitter, Timeouts};
 use orbital_config::{ClientProfile, ConfigFile, UtcScale};
 use orbital_contact_plan::NodeNames;
 use orbital_orders::{Dictionaries, DraftContext};
-use orbital_protocol::{CommandId, CommandOrder, LogId, MissionTime, NodeId, Role, ledger::list_mirror_centers};
+use orbital_protocol::{
+    CommandId, CommandOrder, LogId, MissionTime, NodeId, PrincipalId, Role, ledger::list_mirror_centers,
+};
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-/// Without an answer in this time, a session assumes that no center is in maintenance.
-const MAINTENANCE_READ_TIMEOUT: Duration = Duration::from_secs(2);
+/// The wait for the periods of maintenance, and for the names of principals. A session can do without both.
+const OPTIONAL_READ_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum CenterSelection {
@@ -33,7 +36,7 @@ pub struct ClientArguments {
     /// The directory of a local cluster.
     #[arg(long, global = true, env = "ORBITAL_CLUSTER", default_value = "cluster")]
     cluster: PathBuf,
-    /// The center's number [default: the profile's, or to log something another one while that is down]. `plan expedite --plan` also takes a station's name.
+    /// The center's number or name [default: the profile's, or to log something another one while that is down].
     #[arg(long, global = true)]
     center: Option<String>,
     /// How long to wait for each answer of the center.
@@ -53,6 +56,7 @@ pub struct ClientSession {
     pub utc: UtcScale,
     timeout: Duration,
     dictionaries: futures::lock::Mutex<Dictionaries>,
+    principal_names: tokio::sync::OnceCell<BTreeMap<PrincipalId, String>>,
 }
 
 /// Reads the profile of the principal `name` of the local cluster in `directory`.
@@ -74,10 +78,7 @@ fn read_cluster_profile(directory: &Path, name: &str) -> anyhow::Result<ClientPr
 impl ClientArguments {
     /// Returns the value of --center.
     pub fn get_selected_center(&self) -> anyhow::Result<Option<NodeId>> {
-        let parse_center = |text: &str| {
-            text.parse().map_err(|_| anyhow!("--center is `{text:.40}`, expected a center's number, as in 1001"))
-        };
-        self.center.as_deref().map(parse_center).transpose()
+        self.center.as_deref().map(super::names::parse_node).transpose().map_err(|error| anyhow!("--center: {error}"))
     }
 
     /// Returns the value of --center, which may be one of `names`.
@@ -153,7 +154,7 @@ impl ClientArguments {
             )?;
             let center = self.get_selected_center()?.unwrap_or(profile.center);
             let utc = UtcScale::from_genesis(client.get_session().get_genesis());
-            let mut session = ClientSession { client, profile, center, is_json: self.json, utc, timeout: self.timeout, dictionaries: Default::default() };
+            let mut session = ClientSession { client, profile, center, is_json: self.json, utc, timeout: self.timeout, dictionaries: Default::default(), principal_names: Default::default() };
             let result = run_action(&mut session).await;
             for log in session.client.get_session().list_mirrored_logs() {
                 eprintln!("warning: the validators of {log} are unreachable; a mirror answered, which may lack the newest entries");
@@ -188,7 +189,7 @@ impl ClientSession {
         }
         let read = self.client.fetch_centers_in_maintenance(self.get_time()?);
         let avoided =
-            tokio::time::timeout(MAINTENANCE_READ_TIMEOUT, read).await.ok().and_then(Result::ok).unwrap_or_default();
+            tokio::time::timeout(OPTIONAL_READ_TIMEOUT, read).await.ok().and_then(Result::ok).unwrap_or_default();
         let center = self.client.select_center(home, &avoided, self.timeout / 2).await;
         if center != home {
             let cause = if avoided.contains(&home) { "is in maintenance" } else { "takes no entries" };
@@ -223,8 +224,17 @@ impl ClientSession {
         TextContext {
             utc: self.utc,
             dictionaries,
+            principal_names: self.principal_names.get_or_init(|| self.fetch_principal_names()).await.clone(),
             registry: self.client.get_session().get_head().state.registry.clone(),
         }
+    }
+
+    async fn fetch_principal_names(&self) -> BTreeMap<PrincipalId, String> {
+        if self.is_json {
+            return BTreeMap::new();
+        }
+        let history = tokio::time::timeout(OPTIONAL_READ_TIMEOUT, self.client.collect_registries()).await;
+        history.map(|history| super::names::list_principal_names(&history)).unwrap_or_default()
     }
 
     pub fn get_timeout(&self) -> Duration {

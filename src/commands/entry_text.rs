@@ -9,7 +9,7 @@ use orbital_protocol::{
 };
 
 pub fn format_entry(entry: &VerifiedEntry, context: &TextContext) -> anyhow::Result<String> {
-    let submitter = format_submitter(entry.leaf.client);
+    let submitter = format_submitter(entry.leaf.client, context);
     let time = context.utc.format_time(entry.leaf.time);
     let block_label = if entry.is_witnessed { "witnessed" } else { "root head" };
     let lines = [
@@ -22,10 +22,13 @@ pub fn format_entry(entry: &VerifiedEntry, context: &TextContext) -> anyhow::Res
     Ok(lines.join("\n"))
 }
 
-pub fn format_submitter(client: PrincipalId) -> String {
+pub fn format_submitter(client: PrincipalId, context: &TextContext) -> String {
     match client.get_gateway() {
         Some(center) => format!("gateway {center}"),
         None if client == PrincipalId::LEDGER => "the validators".to_owned(),
+        None if let Some(name) = context.principal_names.get(&client) => {
+            format!("client {client} ({})", escape_text(name))
+        }
         None => format!("client {client}"),
     }
 }

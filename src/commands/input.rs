@@ -14,10 +14,7 @@ pub fn parse_hash(text: &str) -> Result<Hash, String> {
 }
 
 pub fn parse_satellite(text: &str) -> Result<NodeId, String> {
-    text.parse()
-        .ok()
-        .filter(|id: &NodeId| id.is_satellite())
-        .ok_or_else(|| "expected a satellite number from 1 to 1000, or from 10001 to 65534".to_owned())
+    resolve_satellite(text, super::names::get_node_names()?).map_err(|error| error.to_string())
 }
 
 /// Parses a satellite's number, or one of its `names`.

@@ -256,7 +256,7 @@ async fn print_leaves(
             writeln!(
                 output,
                 "{index}  {status}  {time}  {}  {}",
-                format_submitter(leaf.client),
+                format_submitter(leaf.client, &context),
                 format_content(&leaf.entry, &context)?
             )?;
         }

@@ -54,12 +54,14 @@ mod client_session;
 mod entry_text;
 mod history_file;
 mod input;
+mod names;
 mod order_text;
 mod output_queue;
 mod period_arguments;
 mod progress;
 
 use orbital_satellite::cli as satellite;
+pub use plan::loader::NameOptions;
 
 // `--help` lists the variants in this order: setup, use, operation, servers, inspection and tests.
 #[derive(clap::Subcommand)]

@@ -9,6 +9,8 @@ pub struct TextContext {
     pub utc: UtcScale,
     pub dictionaries: Dictionaries,
     pub registry: Hashed<Registry>,
+    /// Empty offline, where the changes since genesis are unknown.
+    pub principal_names: std::collections::BTreeMap<orbital_protocol::PrincipalId, String>,
 }
 
 #[derive(clap::Args)]
@@ -30,7 +32,12 @@ impl OfflineArguments {
             registry.extensions.set_dictionary(id);
             dictionaries.get_current(&registry)?;
         }
-        Ok(TextContext { utc: UtcScale::from_genesis(genesis), dictionaries, registry: Hashed::new(registry) })
+        Ok(TextContext {
+            utc: UtcScale::from_genesis(genesis),
+            dictionaries,
+            registry: Hashed::new(registry),
+            principal_names: Default::default(),
+        })
     }
 }
 

@@ -16,7 +16,7 @@ const MAX_PRINTED_OMISSION_COUNT: usize = 20;
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The center of the closed epoch. --center selects where the copies are logged.
-    #[arg(value_name = "CENTER")]
+    #[arg(value_name = "CENTER", value_parser = super::names::parse_node)]
     closed_center: orbital_protocol::NodeId,
     /// The closed epoch.
     epoch: u32,

@@ -83,7 +83,9 @@ pub fn run_command(Arguments { action, client }: Arguments) -> anyhow::Result<()
 async fn issue_campaign(session: &ClientSession, path: &Path, is_dry_run: bool) -> anyhow::Result<()> {
     let describe_file = || format!("{} is not a valid campaign", path.display());
     let file_name = path.file_name().unwrap_or_default().to_string_lossy();
-    let file = CampaignFile::parse_named(&file_name, &orbital_config::read_text(path)?).with_context(describe_file)?;
+    let names = super::names::get_node_names().map_err(anyhow::Error::msg)?.clone();
+    let file = CampaignFile::parse_with_names(&file_name, &orbital_config::read_text(path)?, names)
+        .with_context(describe_file)?;
     let mut image_ids = BTreeMap::new();
     let mut images = Vec::new();
     for name in file.list_image_paths() {

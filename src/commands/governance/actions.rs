@@ -1,7 +1,12 @@
 //! The command-line form of each governance action.
 
 use super::limits::LimitArguments;
-use crate::commands::{client_session::ClientSession, input::parse_role, plan::loader::NameOptions};
+use crate::commands::{
+    client_session::ClientSession,
+    input::parse_role,
+    names::{parse_node, resolve_principal},
+    plan::loader::NameOptions,
+};
 use anyhow::Context;
 use orbital_config::read_public_keys;
 use orbital_contact_plan::ContactPlan;
@@ -26,7 +31,8 @@ pub enum ActionArguments {
     },
     /// Replace all limits of a principal. Satellites count none of its signatures outside them.
     LimitPrincipal {
-        id: PrincipalId,
+        #[arg(value_name = "PRINCIPAL")]
+        number_or_name: String,
         #[command(flatten)]
         limits: LimitArguments,
         /// Lift its limits.
@@ -34,9 +40,16 @@ pub enum ActionArguments {
         unlimited: bool,
     },
     /// Revoke a principal. Validators refuse its key once the operation is logged. Commands that it signed and that have not run lose its signature.
-    RevokePrincipal { id: PrincipalId },
+    RevokePrincipal {
+        #[arg(value_name = "PRINCIPAL")]
+        number_or_name: String,
+    },
     /// Add a satellite, or replace its key. The key votes once the satellite has proven that it holds it.
-    SetSatellite { id: NodeId, key: PathBuf },
+    SetSatellite {
+        #[arg(value_parser = parse_node)]
+        id: NodeId,
+        key: PathBuf,
+    },
     /// Replace a satellite's key with the one that it has proven in answer to `command issue --generate-key`.
     RekeySatellite {
         /// The identifier of that command.
@@ -44,11 +57,19 @@ pub enum ActionArguments {
         command: CommandId,
     },
     /// Remove a satellite from the fleet.
-    RetireSatellite { id: NodeId },
+    RetireSatellite {
+        #[arg(value_parser = parse_node)]
+        id: NodeId,
+    },
     /// Replace the key of a center's gateway.
-    SetGateway { id: NodeId, key: PathBuf },
+    SetGateway {
+        #[arg(value_parser = parse_node)]
+        id: NodeId,
+        key: PathBuf,
+    },
     /// Add a center.
     AddCenter {
+        #[arg(value_parser = parse_node)]
         id: NodeId,
         gateway_key: PathBuf,
         #[arg(required = true)]
@@ -57,15 +78,23 @@ pub enum ActionArguments {
     /// Let a center's validators close its log, and take its gateway out of the fleet. The log stays provable.
     ///
     /// The operation applies only if no other one takes effect between this draft and its own.
-    RetireCenter { id: NodeId },
+    RetireCenter {
+        #[arg(value_parser = parse_node)]
+        id: NodeId,
+    },
     /// Open a center's next epoch under the given validators, in order of their numbers.
     ReplaceValidators {
+        #[arg(value_parser = parse_node)]
         id: NodeId,
         #[arg(required = true)]
         validator_keys: Vec<PathBuf>,
     },
     /// Close an epoch at its last anchor without its validators. Its later entries are orphaned.
-    CloseEpoch { id: NodeId, epoch: u32 },
+    CloseEpoch {
+        #[arg(value_parser = parse_node)]
+        id: NodeId,
+        epoch: u32,
+    },
     /// Replace the hazard table with a TOML file of [[routine]] and [[recovery]] rules.
     SetHazardTable { file: PathBuf },
     /// Upload a contact plan to the gateways, and make it the fleet's.
@@ -93,7 +122,7 @@ pub enum ActionArguments {
     /// Draft it once every running satellite has been in contact with the ground since the loss.
     ReadmitSatellites {
         /// Go without the report of this center's gateway. May be repeated.
-        #[arg(long = "skip-center", value_name = "CENTER")]
+        #[arg(long = "skip-center", value_name = "CENTER", value_parser = parse_node)]
         skipped_centers: Vec<NodeId>,
         /// With witness votes: resume although intact satellites are locked on a rival of the base. No block is
         /// reverted, but a forked log can lose root-final entries.
@@ -106,7 +135,7 @@ pub enum ActionArguments {
     EnableWitnessVotes,
     /// The same with the given centers as endorsers, or replace the endorsers.
     SetEndorsers {
-        #[arg(required = true)]
+        #[arg(required = true, value_parser = parse_node)]
         centers: Vec<NodeId>,
         /// How many of them must endorse a checkpoint [default: all]. With one less, an outage of one center costs nothing,
         /// and two fewer hacked centers can leave a fork contested.
@@ -148,12 +177,12 @@ impl ActionArguments {
                 }
                 action
             }
-            Self::LimitPrincipal { id, ref limits, .. } => {
-                anyhow::ensure!(registry.principals.contains_key(&id), "principal {id} does not exist");
-                limits.create_action(session, registry, id)?
+            Self::LimitPrincipal { ref number_or_name, ref limits, .. } => {
+                limits.create_action(session, registry, resolve_principal(number_or_name, registry)?)?
             }
-            Self::RevokePrincipal { id } => {
-                let key = registry.principals.get(&id).with_context(|| format!("principal {id} does not exist"))?.key;
+            Self::RevokePrincipal { ref number_or_name } => {
+                let id = resolve_principal(number_or_name, registry)?;
+                let key = registry.principals[&id].key;
                 return Ok(vec![GovernanceAction::RevokePrincipal { id }, GovernanceAction::RevokeKey { key }]);
             }
             Self::SetSatellite { id, ref key } => GovernanceAction::SetSatellite { id, keys: read_public_keys(key)? },

@@ -1,6 +1,6 @@
 //! The options that limit a principal.
 
-use crate::commands::client_session::ClientSession;
+use crate::commands::{client_session::ClientSession, input::parse_satellite};
 use anyhow::ensure;
 use orbital_orders::{TimeArgument, parse_time};
 use orbital_protocol::*;
@@ -8,7 +8,7 @@ use orbital_protocol::*;
 #[derive(clap::Args)]
 pub struct LimitArguments {
     /// The only satellites that it may command, as in 1,2,7.
-    #[arg(long, value_delimiter = ',', value_name = "NUMBERS")]
+    #[arg(long, value_delimiter = ',', value_parser = parse_satellite)]
     satellites: Option<Vec<NodeId>>,
     /// The only class of commands that it may sign: routine or hazardous.
     #[arg(long, value_parser = |text: &str| serde_json::from_value::<CommandClass>(text.into()))]

@@ -82,7 +82,7 @@ enum Step {
         wait: bool,
         /// Replace the governance keys although this center's log cannot be read. An operation that only it holds is then
         /// void, even a revocation. May be repeated.
-        #[arg(long = "skip-center", value_name = "CENTER")]
+        #[arg(long = "skip-center", value_name = "CENTER", value_parser = super::names::parse_node)]
         skipped_centers: Vec<NodeId>,
         #[command(flatten)]
         consent: ConsentArguments,

@@ -12,8 +12,8 @@ const DAY_MS: u64 = 86_400_000;
 #[derive(clap::Args)]
 pub struct NameOptions {
     /// Names of satellites and stations: CSV with the columns node,name. Repeatable.
-    #[arg(long = "names", value_name = "FILE", env = "ORBITAL_NAMES", value_delimiter = ',')]
-    name_paths: Vec<PathBuf>,
+    #[arg(long = "names", value_name = "FILE", env = "ORBITAL_NAMES", value_delimiter = ',', global = true)]
+    pub name_paths: Vec<PathBuf>,
 }
 
 #[derive(clap::Args)]

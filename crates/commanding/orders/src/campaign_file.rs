@@ -4,9 +4,9 @@ use crate::campaign_table::TIME_FIELDS;
 use crate::campaign_table::{RowArguments, split_row};
 use crate::{Dictionaries, DraftContext, OrderError, Schedule, check_packet, parse_time};
 use itertools::Itertools;
-use orbital_contact_plan::StatedZone;
 use orbital_contact_plan::parse_duration;
 use orbital_contact_plan::table::{Row, Table, parse_integer};
+use orbital_contact_plan::{NodeNames, StatedZone};
 use orbital_protocol::*;
 use serde::Deserialize;
 use std::collections::BTreeMap;
@@ -27,6 +27,8 @@ pub struct CampaignFile {
     valid_for: Option<String>,
     #[serde(rename = "step", default)]
     steps: Vec<Step>,
+    #[serde(skip)]
+    node_names: NodeNames,
 }
 
 #[derive(Debug, Deserialize)]
@@ -58,15 +60,20 @@ impl CampaignFile {
 
     /// Parses a `file_name` that ends in `.csv` or `.tsv` as a table with one step in each row, and any other as TOML.
     pub fn parse_named(file_name: &str, text: &str) -> Result<Self, OrderError> {
+        Self::parse_with_names(file_name, text, NodeNames::default())
+    }
+
+    /// Like [`Self::parse_named`]. The file can name satellites by `node_names`.
+    pub fn parse_with_names(file_name: &str, text: &str, node_names: NodeNames) -> Result<Self, OrderError> {
         let (name, extension) = file_name.rsplit_once('.').unwrap_or_default();
         if !["csv", "tsv"].contains(&extension.to_lowercase().as_str()) {
-            return Self::parse_toml(text);
+            return Ok(Self { node_names, ..Self::parse_toml(text)? });
         }
         let table = Table::parse(text, &["satellite", "satellites"])?;
         let table = table.ok_or_else(|| "expected a header with the columns satellite and command".to_owned())?;
         let stated_zones = StatedZone::list_in_titles(&table);
-        let steps = table.parse_rows(|row| Step::from_row(&table, row, &stated_zones))?;
-        Ok(Self { name: name.into(), steps, ..Self::default() })
+        let steps = table.parse_rows(|row| Step::from_row(&table, row, &stated_zones, &node_names))?;
+        Ok(Self { name: name.into(), steps, node_names, ..Self::default() })
     }
 
     /// Lists the images that the steps load. The paths are relative to the file's directory.
@@ -153,7 +160,7 @@ impl CampaignFile {
         };
         let fleet = context.state.registry.list_satellites().into_iter().collect();
         let satellites = step.satellites.as_ref().or(self.satellites.as_ref());
-        let satellites = parse_satellites(&satellites.map(format_plain).unwrap_or_default(), fleet)?;
+        let satellites = parse_satellites(&satellites.map(format_plain).unwrap_or_default(), fleet, &self.node_names)?;
         let reason = step.reason.as_ref().or(self.reason.as_ref());
         satellites
             .into_iter()
@@ -163,7 +170,7 @@ impl CampaignFile {
 }
 
 impl Step {
-    fn from_row(table: &Table, row: &Row, stated_zones: &[StatedZone]) -> Result<Self, String> {
+    fn from_row(table: &Table, row: &Row, stated_zones: &[StatedZone], names: &NodeNames) -> Result<Self, String> {
         let (fields, arguments) = split_row(table, row)?;
         let times = TIME_FIELDS.iter().filter_map(|name| fields.get(*name)?.as_str());
         for time in times.filter(|time| time.contains(':')) {
@@ -174,7 +181,7 @@ impl Step {
         {
             return Err("a row needs a satellite, and a command, packet or image".into());
         }
-        parse_satellites(&format_plain(&fields["satellites"]), Vec::new())?;
+        parse_satellites(&format_plain(&fields["satellites"]), Vec::new(), names)?;
         if !fields.contains_key("command")
             && let Some(name) = arguments.match_definitions(&[])?.keys().next()
         {
@@ -310,8 +317,8 @@ fn convert_value(value: &Value) -> serde_json::Value {
     }
 }
 
-/// Parses `all`, or numbers and ranges as in `1-20, 25`.
-fn parse_satellites(text: &str, fleet: Vec<NodeId>) -> Result<Vec<NodeId>, String> {
+/// Parses `all`, or names, numbers and ranges as in `1-20, 25`.
+fn parse_satellites(text: &str, fleet: Vec<NodeId>, names: &NodeNames) -> Result<Vec<NodeId>, String> {
     if text.trim().eq_ignore_ascii_case("all") {
         return Ok(fleet);
     }
@@ -319,7 +326,8 @@ fn parse_satellites(text: &str, fleet: Vec<NodeId>) -> Result<Vec<NodeId>, Strin
     let mut satellites = std::collections::BTreeSet::new();
     for part in text.split(',') {
         let (first, last) = part.split_once('-').unwrap_or((part, part));
-        let range = parse_number(first).zip(parse_number(last)).filter(|(first, last)| first <= last);
+        let named = names.find_node(part.trim())?.filter(|node| node.is_satellite()).map(|node| (node, node));
+        let range = named.or(parse_number(first).zip(parse_number(last))).filter(|(first, last)| first <= last);
         let (first, last) =
             range.ok_or_else(|| format!("satellites is {text:?}; expected \"all\", [1, 2] or \"1-20, 25\""))?;
         for satellite in (first.0..=last.0).map(NodeId) {
