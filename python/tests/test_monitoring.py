@@ -177,8 +177,9 @@ def test_export_planner_metrics_and_commands_at_risk(planned_deployment: Deploym
 
 @pytest.mark.skipif(not shutil.which("promtool"), reason="promtool is not on PATH")
 def test_fire_each_alert_only_on_its_condition(tmp_path):
-    assert CASES.keys() == {rule["alert"] for rule in yaml.safe_load(RULE_FILE.read_text())["groups"][0]["rules"]}
-    tests = []
+    rules = {rule["alert"]: rule for rule in yaml.safe_load(RULE_FILE.read_text())["groups"][0]["rules"]}
+    assert CASES.keys() == rules.keys()
+    tests = {alert: [] for alert in rules}
     for alert, (healthy, faulty_values) in [*CASES.items(), *FURTHER_CASES.items(), *MAINTENANCE_CASES, *RESTART_CASES]:
         for is_faulty in (False, True):
             series = [{"series": name, "values": f"{value}x900"} for name, value in healthy.items()]
@@ -186,9 +187,15 @@ def test_fire_each_alert_only_on_its_condition(tmp_path):
                 series[0]["values"] = faulty_values
             expression = f'count(ALERTS{{alertname="{alert}", alertstate="firing"}})'
             check = {"expr": expression, "eval_time": "13h", "exp_samples": [{"labels": "{}", "value": 1}] * is_faulty}
-            tests.append({"interval": "1m", "input_series": series, "promql_expr_test": [check]})
-    (tmp_path / "tests.yml").write_text(yaml.safe_dump({"rule_files": [str(RULE_FILE)], "tests": tests}))
-    subprocess.run(["promtool", "test", "rules", tmp_path / "tests.yml"], check=True)
+            tests[alert].append({"interval": "1m", "input_series": series, "promql_expr_test": [check]})
+    # promtool evaluates every loaded rule in every case, so each alert gets its own files.
+    for alert, rule in rules.items():
+        (tmp_path / f"{alert}.rules").write_text(yaml.safe_dump({"groups": [{"name": "orbital", "rules": [rule]}]}))
+        (tmp_path / f"{alert}.yml").write_text(
+            yaml.safe_dump({"rule_files": [f"{alert}.rules"], "tests": tests[alert]})
+        )
+    subprocess.run(["promtool", "check", "rules", RULE_FILE], check=True)
+    subprocess.run(["promtool", "test", "rules", *tmp_path.glob("*.yml")], check=True)
 
 
 def test_link_each_alert_to_the_runbook_section_that_names_it() -> None:
