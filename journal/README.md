@@ -73,6 +73,7 @@ were not measured with it.
 | | [planner-service](planner-service.md) | Notices that old nodes ignore, whole schedules for stations, and a lease without a store |
 | | [pass-optimizer](pass-optimizer.md) | A cheap objective for the wait, a lower bound, and what missed passes cost |
 | | [rebooking](rebooking.md) | Replacing lost passes by the exact wait, and what knowing the open commands gains |
+| | [wait-tail](wait-tail.md) | Why the slowest burns are last, what each cost gains, and what keeps the p99 above its targets |
 | | [second-leg](second-leg.md) | An uplink after each proof, a cost that a move updates, and plan changes for 648 satellites |
 | | [expediting](expediting.md) | The fewest extra passes for one command, and backups against misses |
 | | [forecast](forecast.md) | Predicting the time of finality and of the uplink |
