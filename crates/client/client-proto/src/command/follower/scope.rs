@@ -64,6 +64,8 @@ impl CommandFollower {
         let mut has_older_campaigns = false;
         let selection = match self.scope {
             CommandScope::All => return Ok(None),
+            // Nothing can be skipped, so the read needs no index, which a control copy lacks.
+            CommandScope::Since(time) if time.0 <= CLOCK_MARGIN_MS => return Ok(None),
             CommandScope::LoggedSince(time) | CommandScope::Since(time) => {
                 end_time = MissionTime(time.0.saturating_sub(CLOCK_MARGIN_MS));
                 matches!(self.scope, CommandScope::Since(_))
