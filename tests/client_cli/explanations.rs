@@ -230,7 +230,9 @@ fn expect_no_arrival_of_unsent_cancellation_at_unread_center_without_a_wan() {
 fn start_slow_cluster(selectors: &str) -> TestCluster {
     let cluster = TestCluster::create_with_passes(2);
     std::fs::remove_dir_all(cluster.directory.path().join("cluster")).unwrap();
-    get_stdout(cluster.run_orbital("cluster init --satellite-count 4 --center-count 2 --plan plan.ionrc --speed 1"));
+    get_stdout(cluster.run_orbital(
+        "cluster init --finality two-phase --satellite-count 4 --center-count 2 --plan plan.ionrc --speed 1",
+    ));
     get_stdout(cluster.run_orbital(&format!("cluster up --only {selectors}")));
     cluster
 }
