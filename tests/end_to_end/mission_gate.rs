@@ -335,6 +335,7 @@ fn log_and_forward_packets_of_tm_frames_and_report_the_rest() {
     // Each packet takes a frame and a half. The fourth frame has only the start of the third packet.
     let mut frames = Vec::from_iter(packets.iter().flat_map(|packet| encoder.push_packet(packet)));
     frames[3][20] ^= 1;
+    frames.insert(3, frames[1].clone());
     frames.splice(1..1, ledger_encoder.push_packet(&packets[2]));
     let expected = [0, 1, 3].map(|index| &packets[index]);
     let check_output = || {
@@ -356,9 +357,10 @@ fn log_and_forward_packets_of_tm_frames_and_report_the_rest() {
     stream.set_read_timeout(Some(TIMEOUT)).unwrap();
     assert_eq!(stream.read(&mut [0]).unwrap(), 0);
 
-    for events in gate.wait_for_events(4).chunks(2) {
+    for events in gate.wait_for_events(6).chunks(3) {
         assert!(events[0]["reason"].as_str().unwrap().contains("CRC"), "{events:?}");
-        assert_eq!((events[1]["event"].as_str(), events[1]["byte_count"].as_u64()), (Some("input-rejected"), Some(28)));
+        assert!(events[1]["reason"].as_str().unwrap().contains("skips 1 transfer frames"), "{events:?}");
+        assert_eq!((events[2]["event"].as_str(), events[2]["byte_count"].as_u64()), (Some("input-rejected"), Some(28)));
     }
     let digests = [1, 2].map(|satellite| expected.map(|packet| (NodeId(satellite), Hash::compute(packet))));
     assert_eq!(read_digests(&mut testbed, 6), digests.concat());

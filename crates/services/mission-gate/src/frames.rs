@@ -6,16 +6,25 @@ use crate::stream::{Arrival, Rejection};
 use bytes::{Bytes, BytesMut};
 use orbital_frames::FrameError;
 use orbital_frames::tm::{Extracted, PacketExtractor, TmFormat, TmFrame};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 /// A stream ends after this many in a row.
 const MAX_INVALID_FRAME_COUNT: usize = 8;
 
+/// A frame that equals one of this many before it is a copy. The count of a channel repeats after 256.
+const RECENT_FRAME_COUNT: usize = 64;
+
+#[derive(Default)]
+struct VirtualChannel {
+    extractor: PacketExtractor,
+    next_frame_count: Option<u8>,
+    recent_frames: VecDeque<Bytes>,
+}
+
 /// The frames of one sender.
 pub(crate) struct FrameSplitter<'a> {
     config: &'a TelemetryFrames,
-    /// By virtual channel.
-    extractors: BTreeMap<u8, PacketExtractor>,
+    channels: BTreeMap<u8, VirtualChannel>,
     /// The start of a frame of a TCP stream.
     buffer: BytesMut,
     /// Since the last valid one.
@@ -26,7 +35,7 @@ pub(crate) struct FrameSplitter<'a> {
 
 impl<'a> FrameSplitter<'a> {
     pub fn new(config: &'a TelemetryFrames) -> Self {
-        Self { config, extractors: BTreeMap::new(), buffer: BytesMut::new(), invalid_frame_count: 0, is_broken: false }
+        Self { config, channels: BTreeMap::new(), buffer: BytesMut::new(), invalid_frame_count: 0, is_broken: false }
     }
 
     pub fn has_partial_frame(&self) -> bool {
@@ -49,21 +58,19 @@ impl<'a> FrameSplitter<'a> {
     pub fn handle_frame(&mut self, frame: Bytes) -> Vec<Arrival> {
         let result = self.extract_packets(&frame);
         self.invalid_frame_count = if result.is_ok() { 0 } else { self.invalid_frame_count + 1 };
-        match result {
-            Ok(results) => results.into_iter().map(convert_result).collect(),
-            Err(error) => vec![Arrival::Rejected(frame, Rejection::InvalidFrame(error))],
-        }
+        result.unwrap_or_else(|error| vec![Arrival::Rejected(frame, Rejection::InvalidFrame(error))])
     }
 
     /// Ends the stream, and rejects its partial frame and its partial packets.
     pub fn reject_buffer(&mut self, rejection: Rejection) -> Vec<Arrival> {
         self.is_broken = true;
-        let fragments = self.extractors.values_mut().filter_map(PacketExtractor::take_fragment).map(convert_result);
+        let fragments =
+            self.channels.values_mut().filter_map(|channel| channel.extractor.take_fragment()).map(convert_result);
         let partial_frame = Some(self.buffer.split().freeze()).filter(|bytes| !bytes.is_empty());
         fragments.chain(partial_frame.map(|bytes| Arrival::Rejected(bytes, rejection))).collect()
     }
 
-    fn extract_packets(&mut self, bytes: &[u8]) -> Result<Vec<Extracted>, FrameError> {
+    fn extract_packets(&mut self, bytes: &Bytes) -> Result<Vec<Arrival>, FrameError> {
         let TelemetryFrames { spacecraft_id, frame_bytes, has_error_control, ref virtual_channels } = *self.config;
         let frame = TmFrame::parse_frame(bytes, TmFormat { frame_bytes, has_error_control })?;
         if frame.spacecraft_id != spacecraft_id {
@@ -72,7 +79,18 @@ impl<'a> FrameSplitter<'a> {
         if !virtual_channels.contains(&frame.virtual_channel) {
             return Ok(Vec::new());
         }
-        self.extractors.entry(frame.virtual_channel).or_default().handle_frame(&frame)
+        let channel = self.channels.entry(frame.virtual_channel).or_default();
+        if channel.recent_frames.contains(bytes) {
+            return Ok(Vec::new());
+        }
+        let results = channel.extractor.handle_frame(&frame)?;
+        channel.recent_frames.push_front(bytes.clone());
+        channel.recent_frames.truncate(RECENT_FRAME_COUNT);
+        let expected_count = channel.next_frame_count.replace(frame.frame_count.wrapping_add(1));
+        let frame_count = expected_count.map_or(0, |expected| frame.frame_count.wrapping_sub(expected));
+        let cause = Rejection::MissingFrames { virtual_channel: frame.virtual_channel, frame_count };
+        let gap = (frame_count > 0).then_some(Arrival::Rejected(Bytes::new(), cause));
+        Ok(gap.into_iter().chain(results.into_iter().map(convert_result)).collect())
     }
 }
 

@@ -36,6 +36,8 @@ pub(crate) enum Rejection {
     InvalidFrame(orbital_frames::FrameError),
     #[error("these bytes of a transfer frame are no whole packet; a frame before or after them is missing")]
     Fragment,
+    #[error("the count of virtual channel {virtual_channel} skips {frame_count} transfer frames, modulo 256")]
+    MissingFrames { virtual_channel: u8, frame_count: u8 },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

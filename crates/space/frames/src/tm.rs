@@ -28,7 +28,8 @@ pub struct TmFormat {
 pub struct TmFrame<'a> {
     pub spacecraft_id: u16,
     pub virtual_channel: u8,
-    frame_count: u8,
+    /// That of the virtual channel, modulo 256.
+    pub frame_count: u8,
     status: u16,
     data: &'a [u8],
 }
