@@ -133,6 +133,10 @@ def test_verify_export_and_reject_each_edit(deployment, operator, authority):
         path.write_bytes(original)
     (export / "report.txt").write_text("\ufeff" + report, newline="\r\n")
     assert verifier.verify_file(export)["is_complete"]
+    (export / "report-final.txt").write_text("Burn of 5 m/s")
+    with pytest.raises(ProofError, match="does not name"):
+        verifier.verify_file(export)
+    (export / "report-final.txt").unlink()
     attachment.rename(export / "attachments/other.cdm")
     (export / "report.txt").write_text(report.replace(attachment.name, f"{attachment.name}, NOT INCLUDED"))
     with pytest.raises(ProofError, match="does not name"):

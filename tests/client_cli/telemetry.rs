@@ -63,6 +63,12 @@ fn compare_capture_with_two_centers_online_and_offline() {
     let whole = std::fs::read(cluster.directory.path().join("whole.tlm")).unwrap();
     cluster.write_file("cut.tlm", [&whole[..], &whole[..8]].concat());
     assert!(get_error(verify_offline("closed.proof --capture cut.tlm")).contains("truncated_bytes 8"));
+    cluster.write_file("padded.tlm", [&whole[..], &[0; 100]].concat());
+    let output = verify_offline("closed.proof --capture padded.tlm");
+    assert!(
+        output.status.success()
+            && String::from_utf8_lossy(&output.stderr).contains("100 bytes of the capture are fill")
+    );
 
     get_stdout(cluster.run_orbital(&format!("cluster up --only {}", validators.join(","))));
     cluster.run_json("submit action ready");

@@ -43,7 +43,11 @@ pub fn hash_capture(path: &Path, layout: &LayoutArguments) -> anyhow::Result<Has
     let result = open_capture(path, layout.create_layout())
         .and_then(|reader| HashedCapture::read_capture(reader, |size| progress.inc(size)));
     progress.finish_and_clear();
-    result.map_err(|error| describe_capture_error(path, error))
+    let capture = result.map_err(|error| describe_capture_error(path, error))?;
+    if capture.padding_bytes > 0 {
+        eprintln!("warning: {} bytes of the capture are fill, which is not compared", capture.padding_bytes);
+    }
+    Ok(capture)
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
@@ -56,6 +60,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         let [from, to] = [arguments.from, arguments.to].map(|time| time.resolve_time(utc, now));
         let (from, to) = (from.map_err(anyhow::Error::msg)?, to.map_err(anyhow::Error::msg)?);
         ensure!(from <= to, "--from is {}, which is after --to, {}", utc.format_time(from), utc.format_time(to));
+        if session.client.get_session().get_head().state.registry.get_node_keys(arguments.satellite).is_none() {
+            eprintln!("warning: the fleet has no satellite {}, or has retired it", arguments.satellite);
+        }
         let spinner = start_spinner("finding the period in each log".to_owned());
         let plan = session.client.plan_period(arguments.satellite, from..=to).await?;
         drop(spinner);

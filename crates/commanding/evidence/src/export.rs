@@ -127,12 +127,14 @@ impl Export {
             "{REPORT_NAME} does not follow from the proof; {HISTORY_NAME} by itself is valid"
         );
         // A reader would take any file beside the verified ones for evidence.
-        let parents = [DICTIONARY_DIRECTORY, ATTACHMENT_DIRECTORY].map(Path::new);
+        let files = export.list_files(genesis)?;
+        let parents = ["", DICTIONARY_DIRECTORY, ATTACHMENT_DIRECTORY].map(Path::new);
         for parent in parents.into_iter().filter(|parent| directory.join(parent).exists()) {
             for child in std::fs::read_dir(directory.join(parent))? {
                 let path = parent.join(child?.file_name());
                 let is_hidden = path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"."));
-                ensure!(is_hidden || export.blobs.contains_key(&path), "the proof does not name {path:?}");
+                let is_expected = files.contains_key(&path) || parents.contains(&path.as_path());
+                ensure!(is_hidden || is_expected, "the proof does not name {path:?}");
             }
         }
         Ok(export)

@@ -13,6 +13,8 @@ const PROGRESS_STEP_BYTES: usize = 1 << 16;
 pub struct HashedCapture {
     pub comparison: CaptureComparison,
     truncated_bytes: u64,
+    /// Between and after the packets. No log covers them.
+    pub padding_bytes: u64,
 }
 
 #[derive(Serialize)]
@@ -54,7 +56,8 @@ impl HashedCapture {
                 report_progress(std::mem::take(&mut unreported_bytes) as u64);
             }
         }
-        Ok(Self { comparison, truncated_bytes: reader.read_summary()?.truncated_bytes })
+        let summary = reader.read_summary()?;
+        Ok(Self { comparison, truncated_bytes: summary.truncated_bytes, padding_bytes: summary.padding_bytes })
     }
 
     pub fn compare_packets(self) -> io::Result<CaptureResult> {
