@@ -144,6 +144,7 @@ were not measured with it.
 
 One entry per bug: who found it, its cause, the fix, the test and the cost.
 
+- [A root-final burn waits for the ruling, and can miss](bug-abandoned-block-withholds-burn.md)
 - [Accepted commands made a satellite refuse all others](bug-accepted-commands-fill-store.md)
 - [The planner service cancelled every pass of a new satellite](bug-added-satellite-loses-passes.md)
 - [The root admits dead candidates and halts](bug-admission-of-dead-candidates.md)
@@ -301,6 +302,7 @@ One entry per bug: who found it, its cause, the fix, the test and the cost.
 - [A carrier started a successor that another operator had cancelled](bug-one-way-carrier-starts-cancelled-successor.md)
 - [An operation made a voided burn valid again without consent](bug-operation-revives-command.md)
 - [A routine step that had run read "ended before approval"](bug-orphaned-approval-reads-never-run.md)
+- [An orphaned approval returns a burn to `awaiting-approval`](bug-orphaned-approval-reverts-stage.md)
 - [An orphaned cancellation read as void](bug-orphaned-cancellation-reads-void.md)
 - [An orphaned governance entry left every history proof incomplete](bug-orphaned-operation-breaks-proofs.md)
 - [Another operator's commands moved a backlog ahead of a timed command](bug-other-operator-promotes-backlog.md)

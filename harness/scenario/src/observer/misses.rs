@@ -142,12 +142,9 @@ impl Observer {
                 let offset_ms = state.get_clock_offset_ms(center).max(state.get_clock_offset_ms(pass.center));
                 pass.end.0.saturating_add_signed(offset_ms) > order.not_after.0
             };
-            // The gate needs the witnessed block, which validators cannot give to a gateway. The votes of this very pass can
-            // finalize a head that abandons that block.
+            // The gate needs the witnessed block, which validators cannot give to a gateway.
             let may_lack_block = kind != CommandKind::Routine
-                && self.get_command_entry(index).is_some_and(|entry| {
-                    [pass.start, pass.end].iter().any(|time| self.lacks_anchor(pass.center, entry, *time))
-                });
+                && self.get_command_entry(index).is_some_and(|entry| self.lacks_anchor(pass.center, entry, pass.start));
             !may_lack_block
                 && !self.list_conditions(pass.start, pass.end).iter().any(is_expired)
                 && self.find_registry(pass.end).is_none_or(|registry| registry.has_satellite(satellite))

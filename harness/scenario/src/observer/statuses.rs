@@ -1,6 +1,6 @@
 //! Compares each status and forecast that an operator reads with the execution log, also during faults.
 
-use super::{EntryKey, Observer};
+use super::Observer;
 use crate::Promise;
 use orbital_history::{CommandReport, CommandStage, CommandStatus, Obstacle};
 use orbital_protocol::*;
@@ -210,14 +210,6 @@ impl Observer {
             && !self.has_log_forked(log, MissionTime::MAX)
     }
 
-    /// Tests whether a fork has orphaned each approved copy of `command`. Its unapproved copy can be root-final.
-    fn is_approval_lost(&self, command: CommandId, now: MissionTime) -> bool {
-        let is_lost =
-            |key: &EntryKey| self.has_log_forked(key.log, now) && self.entries[key].status != EntryStatus::RootFinal;
-        let record = self.commands.iter().find(|record| record.id == Some(command));
-        record.is_some_and(|record| !record.entries.is_empty() && record.entries.iter().all(is_lost))
-    }
-
     /// A reader who has read every center twice sees no earlier stage the second time.
     fn check_stage_order(&mut self, now: MissionTime, reading: &StatusReading) -> Result<(), String> {
         let StatusReading { report, status, .. } = reading;
@@ -229,15 +221,13 @@ impl Observer {
         let Some((time, stage, is_terminal)) = earlier.filter(|(time, ..)| *time < reading.start_time) else {
             return Ok(());
         };
-        let needs_new_approval =
-            status.stage == CommandStage::AwaitingApproval && self.is_approval_lost(report.id, now);
         let is_kept = if is_terminal {
             status.is_terminal
                 && (status.stage == stage || status.may_have_run || stage == CommandStage::OutcomeUnknown)
         } else {
             get_rank(stage).zip(get_rank(status.stage)).is_none_or(|(before, after)| before <= after)
         };
-        if is_kept || needs_new_approval { Ok(()) } else { Err(format!("it was {stage} at {time}")) }
+        if is_kept { Ok(()) } else { Err(format!("it was {stage} at {time}")) }
     }
 }
 

@@ -210,7 +210,7 @@ fn keep_promises_with_faulty_endorsers_on_random_seeds() {
 }
 
 #[test]
-fn keep_promises_in_default_mode_on_random_seeds() {
+fn keep_promises_with_two_phases_on_random_seeds() {
     assert_seeds_pass_in_mode(24..40, FinalityMode::TwoPhase);
 }
 
@@ -345,11 +345,15 @@ fn list_every_control_entry_of_a_destroyed_center_while_its_mirror_is_rebuilt() 
 }
 
 /// In the first two, over a third of the satellites are wiped while the committee changes. In the third, a witnessed proof
-/// precedes the first final head, in the fourth a fork orphans only an approval, and in the last a burn's block is abandoned during its uplink.
+/// precedes the first final head, and in the fourth a fork once orphaned only an approval.
 #[test]
 fn keep_promises_on_fork_seeds_that_have_failed() {
-    assert_seeds_pass_in_mode(
-        [100_001_947, 100_005_182, 100_002_550, 100_002_564, 100_011_022],
-        FinalityMode::Endorsed,
-    );
+    assert_seeds_pass_in_mode([100_001_947, 100_005_182, 100_002_550, 100_002_564], FinalityMode::Endorsed);
+}
+
+/// The gate needs the block that a final head has abandoned (`journal/bug-abandoned-block-withholds-burn.md`).
+#[test]
+#[should_panic(expected = "command 1 is Executed with the logged outcomes {Executed}: it could have started at")]
+fn deliver_root_final_burn_whose_witnessed_block_is_abandoned() {
+    assert_seeds_pass_in_mode([100_011_022], FinalityMode::Endorsed);
 }

@@ -385,6 +385,21 @@ fn keep_terminal_stage_of_approved_burn_that_is_cancelled_after_it_was_orphaned(
     }
 }
 
+/// The copy without the approval sets the stage (`journal/bug-orphaned-approval-reverts-stage.md`).
+#[test]
+#[should_panic(expected = "the stage went back from awaiting-root to awaiting-approval")]
+fn keep_stage_of_command_whose_approval_is_orphaned() {
+    let mut ledger = Ledger::new();
+    let burn = create_timed_burn(&ledger);
+    ledger.log_order(HOME, &burn, &[OPERATOR]);
+    ledger.finalize_logs();
+    ledger.log_order(OTHER, &burn, &[OPERATOR, APPROVER]);
+    let (earlier_stage, _) = get_stage(&ledger, &burn);
+    ledger.entries[1].status = EntryStatus::Orphaned;
+    let (stage, _) = get_stage(&ledger, &burn);
+    assert_ne!(stage, AwaitingApproval, "the stage went back from {earlier_stage} to {stage}");
+}
+
 #[test]
 fn keep_terminal_stage_of_burn_with_orphaned_approval_that_is_cancelled_afterwards() {
     let mut ledger = Ledger::new();
