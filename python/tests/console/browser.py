@@ -62,6 +62,8 @@ class Page:
         self.driver, self.download_directory = driver, download_directory
         self.run_script = driver.execute_script
         self.signers = []
+        # Firefox reports a refused connection to another origin as an error, also if the page handles it.
+        self.unreachable_urls: list[str] = []
 
     def open_url(self, url):
         self.driver.get(url)

@@ -17,7 +17,7 @@ def page(request, tmp_path_factory):
         for signer in page.signers:
             signer.stop_process()
         assert driver.execute_script("return window.pageErrors") == []
-        assert errors == []
+        assert [text for text in errors if not any(url in text for url in page.unreachable_urls)] == []
 
 
 @pytest.fixture

@@ -64,7 +64,9 @@ def test_approve_burn_with_key_that_page_never_sees(deployment, operator, page):
         assert page.list_texts("#actions button") == expected
     start_review(page, deployment, "operator-2", command_id, "Approve")
     page.expect_text("#review", f"run orbital console {deployment.url}")
-    page.pair_signer(deployment, "operator-2").stop_process()
+    stopped_signer = page.pair_signer(deployment, "operator-2")
+    stopped_signer.stop_process()
+    page.unreachable_urls.append(f"http://127.0.0.1:{stopped_signer.parameter.split('-')[0]}/signatures")
     page.signers.clear()
     page.click_button("Sign", "#review")
     page.expect_text("#review [role=alert]", "does not answer")
