@@ -6,7 +6,7 @@ use orbital_client::Client;
 use orbital_cluster::{ChildProcess, Cluster, wait_until};
 use orbital_config::{ClientProfile, ConfigFile};
 use orbital_protocol::NodeId;
-use serde_json::{Value, json};
+use serde_json::Value;
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -43,19 +43,28 @@ impl Fleet {
         proof
     }
 
-    fn wait_for_absent_endorsers(&self, expected: &[NodeId]) {
+    fn create_client(&self) -> Client {
         let cluster = Cluster::open_directory(&self.data.get_path("cluster")).unwrap();
+        Client::from_profile(&ClientProfile::read_file(&cluster.get_profile_path("operator-1")).unwrap()).unwrap()
+    }
+
+    fn wait_for_absent_endorsers(&self, expected: &[NodeId]) {
         let runtime = tokio::runtime::Runtime::new().unwrap();
         let _context = runtime.enter();
-        let profile = ClientProfile::read_file(&cluster.get_profile_path("operator-1")).unwrap();
-        let client = Client::from_profile(&profile).unwrap();
+        let client = self.create_client();
         let read_status = || runtime.block_on(client.get_gateway_status(NodeId(CENTERS[0])));
         let is_expected = || read_status().is_ok_and(|status| status.warnings.absent_endorsers == expected);
         assert!(wait_until(TIMEOUT, is_expected), "expected {expected:?}: {:?}", read_status());
     }
 
-    fn read_endorsers(&self) -> Value {
-        self.run_json("governance registry")["committee"]["endorsers"].take()
+    /// Returns 0 without endorsers.
+    fn read_endorsement_threshold(&self) -> u8 {
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        let _context = runtime.enter();
+        let client = self.create_client();
+        let is_refreshed = || runtime.block_on(client.refresh_head(NodeId(CENTERS[0]))).is_ok();
+        assert!(wait_until(TIMEOUT, is_refreshed));
+        client.get_session().get_head().state.registry.get_endorsers().threshold
     }
 }
 
@@ -89,7 +98,7 @@ fn fall_back_to_two_phases_without_an_endorser_and_switch_the_mode() {
         assert!(error.contains(message), "{error}");
     }
     fleet.apply_action("disable-witness-votes");
-    assert_eq!(fleet.read_endorsers(), Value::Null);
+    assert_eq!(fleet.read_endorsement_threshold(), 0);
     assert!(!is_witnessed(&fleet.prove_burn()));
     fleet.apply_action("set-endorsers 1002 1001");
     assert_eq!(fleet.wait_for_witnessed_proof()["record"]["is_endorsed"], true);
@@ -107,7 +116,7 @@ fn upgrade_fleet_with_plain_witness_votes_to_endorsers() {
 
     (1..=4).for_each(|satellite| fleet.wait_for_version(satellite, orbital_protocol::SOFTWARE_VERSION));
     fleet.apply_action("enable-format");
-    assert_eq!(fleet.read_endorsers()["threshold"], json!(2));
+    assert_eq!(fleet.read_endorsement_threshold(), 2);
     assert_eq!(fleet.wait_for_witnessed_proof()["record"]["is_endorsed"], true);
     fleet.run_client("verify plain.json --genesis cluster/genesis.json");
 }
