@@ -43,3 +43,26 @@ From the slowest burn's submission until 90% of the satellites had answered:
 - **The rate of passes sets the median.** In the storm the planner flew 215 to 289 passes an hour, of 560 that the antennas allow.
 - **The endorsers set the tail.** One center's outage stops every one-sweep proof.
 - **The ground is the only busy part.** A center takes 4.6 cores for about 1,000 submissions a second. It adds milliseconds to a burn, but it has little slack: the two machines whose host took their CPU time rejected 2.5% and 0.1% of their entries.
+
+## At 708f080a
+
+The same run after this round's changes to blocks, endorsements, the planner and the send window, on other virtual machines of that kind. One run, with the limits from every eighth burn.
+All 549 burns that were due ran on time, no promise was broken, and no acknowledged entry was lost. An earlier attempt started its satellites too late, and measured only the ground.
+
+| | Half | 90% | 99% | Last | Limit for these passes, at half; 99% | Why the last were last |
+|---|---|---|---|---|---|---|
+| An entry's receipt, at the five centers that stayed up | 19 to 177 ms | | 0.10 to 0.85 s | 1.6 s | | A slower machine, whose host took 22% of its CPU time. It rejected 0.03% of its entries, and the others none |
+| Each satellite's first answer after the slowest burn | 1.32 h | 3.52 h | | 6.66 h | | 51 had no earlier pass, and 13 are dead. The quorum had answered after 1.83 h |
+| **A burn's root proof** | **2.26 h** | **2.65 h** | **2.90 h** | **2.94 h** | **1.78; 2.20 h** | Not traced. The slowest tenth lost 0.9 to 1.0 h, and the killed endorser accounts for at least the half hour of its outage |
+| The burn on board | 2.64 h | 3.44 h | 4.25 h | one never; whether it was cancelled was not checked | 2.18; 3.40 h | Waiting for the target's pass after a late proof |
+
+| Each | Computing | Sending | On disk | Waiting, and for what |
+|---|---|---|---|---|
+| Satellite | 0.004 cores at speed 120 | 0.04% of mission time; it receives for 0.37% | 0.2% of the samples | 95.2% for a pass, and 4.5% idle within one |
+| Gateway | 0.20 cores | 3% of its antennas' time | 4.3% | For passes; asleep in 48% |
+| Planner | 0.57 cores | | 0% | Asleep in 20% |
+| Validator | 0.47 cores, and 0.18 in the kernel | 55 Mbit/s, with loopback | 0.4% | For a core: runnable in 96% |
+
+**The proof got slower:** 1.32 times its limit at 99%, against 1.11, and the median excess doubled from 0.21 to 0.41 h. A pass has 127 kB at p99 instead of 141, where the simulator has 62.
+One run each cannot separate the causes. The satellites' host took 18% of their CPU time instead of 8%, which the speed multiplies. Blocks are also further apart now, so a late endorsement may wait longer for its block.
+The next step is this scenario, with its outage, in the simulator at both commits.
