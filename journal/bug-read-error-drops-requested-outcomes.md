@@ -8,7 +8,7 @@
 
 **Fix.** `prove_terminal_outcomes` logs the error and continues. It costs nothing.
 
-**Refuted,** by reading: that this read waits for the archive. An outcome is a control entry, so its record and its group's leaf hashes are [pinned](../docs/storage.md#pinned-pages) on the local disk.
+**Refuted,** by reading: that this read waits for the archive. An outcome is a control entry, so its record and its group's leaf hashes are [pinned](../docs/protocol/storage.md#pinned-pages) on the local disk.
 Only a missing or damaged pinned file sends a read to the archive, as it does for every command.
 
 **Test.** `prove_requested_outcome_that_follows_an_unreadable_one` in `orbital-finality`.

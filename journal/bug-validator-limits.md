@@ -1,6 +1,6 @@
 # Three limits of a validator that needed an operator or let one party take everything
 
-**Found by** reviews; the first two were listed in [documented-limits](documented-limits.md) and docs/storage.md.
+**Found by** reviews; the first two were listed in [documented-limits](documented-limits.md) and docs/protocol/storage.md.
 
 | Effect | Fix | Test |
 |---|---|---|

@@ -8,7 +8,7 @@ slots assumed one command per cancellation. With [causal delivery](causal-delive
 
 ## Decision
 
-Validators refuse an excess before they order it; [the limits](../docs/formats.md#cancellations) are per submitter. What is logged is released. The tracker lost 139 lines.
+Validators refuse an excess before they order it; [the limits](../docs/protocol/formats.md#cancellations) are per submitter. What is logged is released. The tracker lost 139 lines.
 
 | Option | Result, by reading |
 |---|---|

@@ -34,7 +34,7 @@ which ran on time. A temporary counter summed the messages by kind, less those o
 | Inventories, with those of three carriers | 216 |
 | Links that gateways hand to those carriers | 716 |
 
-With frames, the passes grew by 1,300 bytes per command. A fleet with [direct passes](../docs/links.md#direct-passes) has no carriers, so the last row does not apply to it, and the one before only in part.
+With frames, the passes grew by 1,300 bytes per command. A fleet with [direct passes](../docs/protocol/links.md#direct-passes) has no carriers, so the last row does not apply to it, and the one before only in part.
 Such a fleet was not measured with uploads. The gain of each change by itself is known only where a test shows it: a batch of 50 acceptances has up to 4,500 bytes with its copies, and had 207 abridged.
 
 ## Wrong guesses

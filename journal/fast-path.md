@@ -3,7 +3,7 @@
 The wait for a root proof was at the floor of two voting phases (ratio 1.00), so no tuning could shorten it. One phase of 21
 votes halts for good if the ground equivocates ([rejected-foundations](rejected-foundations.md)). The design here adds a third
 kind of vote that locks its signer, a larger quorum `Q`, and an endorsement by every gateway, which keeps the locks on one chain.
-Its rules had been checked on an abstract model only. `docs/root-protocol.md` states them as built.
+Its rules had been checked on an abstract model only. `docs/protocol/root-protocol.md` states them as built.
 
 ## The four quorums
 

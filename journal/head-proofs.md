@@ -15,7 +15,7 @@ Only the last was built.
 | Ask the validators for a proof against each new head | 65,000 open commands, again for every block |
 | **Extend the path with the hashes in later anchors** | The gateway has them from the blocks. The message names only a log and a size, and the satellite adds its own head and verifies an ordinary proof |
 
-A satellite that lacks that anchor says so, and gets the validator's proofs in the same pass. Only [direct passes](../docs/links.md#direct-passes) use the new form.
+A satellite that lacks that anchor says so, and gets the validator's proofs in the same pass. Only [direct passes](../docs/protocol/links.md#direct-passes) use the new form.
 
 ## Result
 

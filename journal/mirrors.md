@@ -110,7 +110,7 @@ Five more rounds of 10 s at `d2bfa3a` separated scrubbing from the control copie
 ## A center destroyed on separate machines
 
 One run of a release build of `bb8e8b2` on 32 virtual machines: three centers with 2 cores per node, 80 ms apart over a
-tunneled network, and 31 satellites at speed 600. One [recorder](../docs/promise-check.md) per center sent 20,000 entries/s
+tunneled network, and 31 satellites at speed 600. One [recorder](../docs/testing/promise-check.md) per center sent 20,000 entries/s
 and a command per second throughout. After 67 s the eight machines of center 1001 were cut off within 0.3 s, so that none
 could feed the mirror after the last receipt, and then destroyed. Seven minutes later, most of it spent waiting for new
 machines, the center ran again by the four steps of `docs/mirrors.md`. Addresses did not change.

@@ -6,7 +6,7 @@ The scenario observer and the workload checker were written together with the co
 crate, and run on one machine, where SIGKILL keeps unsynced writes. Nothing had tested real power loss, a real network, or
 the root tier and the full ground load at once. The recorder and checker were written from the requirements, the docs and
 the public interfaces, by a model that wrote none of the product. The rules are in
-`docs/promise-check.md`.
+`docs/testing/promise-check.md`.
 
 ## Design
 
@@ -224,7 +224,7 @@ moment of an execution: three returned with an old disk, and two with an empty o
 | Executions | 663, none twice. 658 are root-final as `executed`, and the 5 interrupted ones as `wrong-incarnation` |
 | Held commands | 167, all confirmed |
 | History proofs of the 31 satellites | list all 663; the 5 lie in named gaps. Only the 3 satellites that never restarted read as complete |
-| Violations | `outcome-is-logged`, for the 3 executions whose link was [lost with the newer disk](../docs/outcomes.md#limits) |
+| Violations | `outcome-is-logged`, for the 3 executions whose link was [lost with the newer disk](../docs/protocol/outcomes.md#limits) |
 
 | The recorder or checker had fallen behind the product | Change |
 |---|---|
@@ -399,7 +399,7 @@ None of those recurred in run 19 (333e9094, at a load average of up to 500 and w
 
 ## Promises without a rule
 
-The promises with a rule are the table of `docs/promise-check.md`. These have only the tests that their own pages name.
+The promises with a rule are the table of `docs/testing/promise-check.md`. These have only the tests that their own pages name.
 
 | Source | Promise | Why it has no rule |
 |---|---|---|

@@ -3,7 +3,7 @@
 **Problem.** 10,000 seeds missed the bugs in which a burn outlived its cancellation, a log kept one copy, or an entry read as absent. No seed filled a quota or
 destroyed a center, and the auditor discarded errors.
 
-**Design.** The millions of a seed's number select a [family](../docs/scenarios.md#random-faults), so the seeds that tests name keep their cases. One generator
+**Design.** The millions of a seed's number select a [family](../docs/testing/scenarios.md#random-faults), so the seeds that tests name keep their cases. One generator
 for everything was rejected: the observer would need an excuse for each combination of a destroyed center with a fork or a lost satellite disk.
 
 All seeds got four stricter checks. A command must not run after a pass over a gateway that held its cancellation, or if every gateway held that before the command

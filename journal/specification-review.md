@@ -91,7 +91,7 @@ rule can always be right.
 - **BLS.** The first pass said that the draft validates each key and not their sum. That is wrong since version 05, whose
   `CoreAggregateVerify` rejects a group that sums to infinity (step 13). Following it would let two satellites invalidate a
   certificate again. With proofs of possession, such a group consists of colluders who could sign the message anyway.
-  `docs/formats.md` now states the rule for other verifiers.
+  `docs/protocol/formats.md` now states the rule for other verifiers.
 - **Hazard rules** ignore the secondary header flag, which section 4.1.3.3.3.3 makes static per APID. Checking it would
   change the table's format and the class of logged commands. The manual now requires flight software to check it. Its
   example rule used offset 0, where PUS has flags and not the service; it now shows a PUS rule and warns against whole APIDs.

@@ -54,5 +54,5 @@ Overlaps on one antenna are refused only for added passes. The reference scenari
 | Long simulations | Each of a log's copies stored every ancestor of each leaf amid filler: 38% of the heap | Store every fourth level | Half the memory (134 to 68 MB), but 17% more processor time in three pairs of runs. So a log switches only at 14,000 nodes. |
 
 What remains is mostly the simulated disks. With every fourth level and 6 centers, 4 satellites took 165 MB for 30 days, 100 took
-186 MB for 5 days and 294 MB for 15, and 301 took 1,016 MB for 3. The [limit](../docs/scenarios.md#generated-plans) extrapolates
+186 MB for 5 days and 294 MB for 15, and 301 took 1,016 MB for 3. The [limit](../docs/testing/scenarios.md#generated-plans) extrapolates
 from these. A whole year of 301 satellites would take about six processor hours, and was not run to its end.

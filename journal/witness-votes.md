@@ -3,7 +3,7 @@
 The [fast path](fast-path.md) needed 28 satellites and every gateway, so one missed pass too many or one restart closed it. One-phase
 agreement on a block cannot do with less. But an entry needs only its checkpoint to be irrevocable, and an honest center's checkpoints
 never conflict. So satellites now cosign checkpoints, and blocks keep two phases. The rules had been checked on an abstract model;
-`docs/root-protocol.md` states them as built.
+`docs/protocol/root-protocol.md` states them as built.
 
 ## Against the fast path
 

@@ -28,7 +28,7 @@ usr/bin/orbital completions zsh >usr/share/zsh/vendor-completions/_orbital
 usr/bin/orbital completions fish >usr/share/fish/vendor_completions.d/orbital.fish
 install -Dm644 -t usr/share/orbital "$repository/deploy/prometheus-alerts.yml"
 install -Dm644 -t usr/share/doc/orbital "$repository"/{README,CHANGELOG}.md
-install -Dm644 -t usr/share/doc/orbital/docs "$repository"/docs/*.*
+cp -r --no-preserve=mode "$repository/docs" usr/share/doc/orbital/
 install -m644 "$repository/LICENSE" usr/share/doc/orbital/copyright
 echo 'u orbital - "Orbital nodes" /var/lib/orbital' >usr/lib/sysusers.d/orbital.conf
 echo 'd /var/lib/orbital 0750 orbital orbital' >usr/lib/tmpfiles.d/orbital.conf

@@ -35,7 +35,7 @@ def main() -> int:
                 errors.append(f"{name}: {target.name} has no heading for #{anchor}")
     for index, directory in INDEXES.items():
         linked_pages = {target for target, _ in list_links(REPOSITORY / index)}
-        unlinked_pages = set((REPOSITORY / directory).glob("*.md")) - linked_pages - {REPOSITORY / index}
+        unlinked_pages = set((REPOSITORY / directory).rglob("*.md")) - linked_pages - {REPOSITORY / index}
         errors += [f"{index}: no link to {page.name}" for page in sorted(unlinked_pages)]
     for error in errors:
         print(error, file=sys.stderr)

@@ -10,7 +10,7 @@ pub struct Arguments {
     #[arg(long)]
     config: PathBuf,
     /// The validator misbehaves while this file exists, and is honest otherwise. The file is empty, or holds a strategy of
-    /// docs/workloads.md in double quotes.
+    /// docs/testing/workloads.md in double quotes.
     #[arg(long)]
     trigger_file: PathBuf,
 }

@@ -1,4 +1,4 @@
-"""Runs the promise check of docs/promise-check.md: a fleet, its load and a fixed schedule of faults.
+"""Runs the promise check of docs/testing/promise-check.md: a fleet, its load and a fixed schedule of faults.
 
 `run` starts the nodes of --host, and applies their share of the schedule. If all nodes are on that host, it also checks
 the result. Otherwise run it on every machine with the same options except --host, merge the output directories into

@@ -15,7 +15,7 @@ const STALL_PERIOD: Duration = Duration::from_millis(400);
 const TINY_BLOCK_INTERVAL: Duration = Duration::from_millis(30);
 const LOSS_PROBABILITY: f64 = 0.1;
 
-/// The trigger file holds one as a JSON string. `docs/workloads.md` describes each.
+/// The trigger file holds one as a JSON string. `docs/testing/workloads.md` describes each.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Strategy {

@@ -1,4 +1,4 @@
-//! An independent check of the promises in `docs/promise-check.md`.
+//! An independent check of the promises in `docs/testing/promise-check.md`.
 //!
 //! The [`recorder`] is a client that writes down what it sends and receives, and judges nothing. The [`checker`] reads
 //! those records, the validators' stores and the logs of satellites and gateways after the run. It shares no code with

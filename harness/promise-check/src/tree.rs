@@ -1,4 +1,4 @@
-//! RFC 6962 section 2.1 and the leaf layout of `docs/formats.md`, written without `orbital-merkle`.
+//! RFC 6962 section 2.1 and the leaf layout of `docs/protocol/formats.md`, written without `orbital-merkle`.
 
 use orbital_protocol::{Entry, Hash, MissionTime, PrincipalId, codec};
 use sha2::{Digest, Sha256};

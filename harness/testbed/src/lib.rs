@@ -1,7 +1,7 @@
 //! Runs scenarios and the demo on real processes, sockets and disks.
 //!
 //! The testbed uses only what a user has: the `orbital` binary, configuration files, the client library, and the
-//! log files of nodes and of the link emulator. `docs/testbed.md` says how each fault is applied.
+//! log files of nodes and of the link emulator. `docs/testing/testbed.md` says how each fault is applied.
 
 mod byzantine;
 mod center;

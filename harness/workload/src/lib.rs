@@ -1,4 +1,4 @@
-//! Generates ground load, injects faults and checks every answer. `docs/workloads.md` has the file format and defines
+//! Generates ground load, injects faults and checks every answer. `docs/testing/workloads.md` has the file format and defines
 //! each figure of the report.
 //!
 //! [`run_local_workload`] starts a cluster of its own. A [`LoadGenerator`] runs against any cluster:

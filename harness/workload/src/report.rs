@@ -16,7 +16,7 @@ use std::time::Duration;
 const RETURN_PERIOD: Duration = Duration::from_secs(3);
 const MAX_INTERVAL_COUNT: f64 = 60.0;
 
-/// Counts are in entries unless their name says otherwise. `docs/workloads.md` defines each field.
+/// Counts are in entries unless their name says otherwise. `docs/testing/workloads.md` defines each field.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct WorkloadReport {
     pub entries_per_s: f64,

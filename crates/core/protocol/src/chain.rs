@@ -1,6 +1,6 @@
 //! A satellite's outcome chain: the numbered, hash-linked and signed record of what one incarnation did.
 //!
-//! [`check_chain`] decides whether a set of links is complete. `docs/outcomes.md` specifies the protocol.
+//! [`check_chain`] decides whether a set of links is complete. `docs/protocol/outcomes.md` specifies the protocol.
 
 use crate::{codec::Statement, derive::*, *};
 

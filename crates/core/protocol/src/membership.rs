@@ -1,7 +1,7 @@
 //! Which satellites of the registry vote.
 //!
 //! Governance registers a key, and the committee counts on it only after it has signed a [`Readiness`]. An operation
-//! that retires or rekeys voters waits until a quorum of the next committee has signed one. `docs/root-protocol.md` specifies both rules.
+//! that retires or rekeys voters waits until a quorum of the next committee has signed one. `docs/protocol/root-protocol.md` specifies both rules.
 
 use crate::{codec::Statement, derive::*, *};
 use std::{collections::BTreeMap, fmt};

@@ -1,4 +1,4 @@
-//! Durable state of a node. `docs/storage.md` specifies the formats and the recovery rules.
+//! Durable state of a node. `docs/protocol/storage.md` specifies the formats and the recovery rules.
 //!
 //! | Type | Holds |
 //! |---|---|

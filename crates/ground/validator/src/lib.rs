@@ -18,7 +18,7 @@
 //! | `transfer` | 1 per epoch | fetches what consensus does not write: repairs, closed epochs and mirrors |
 //! | `past-*` | 3 | replace `log-sync`, `maintenance`, `finality` and `transfer` of all but a center's last two epochs |
 //!
-//! The mirror of another center's log counts as an epoch. `docs/ground-ledger.md` describes the behavior.
+//! The mirror of another center's log counts as an epoch. `docs/protocol/ground-ledger.md` describes the behavior.
 
 mod archive;
 mod archive_history;

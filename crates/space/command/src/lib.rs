@@ -6,7 +6,7 @@
 //! | [`FlightSoftware`] | satellites | runs what the gate has released |
 //! | [`courier::Courier`] | satellites and gateways | stores and forwards bundles, outcomes and [`Blob`]s |
 //!
-//! The gate trusts no courier, not even its own. `docs/gate-protocol.md` and `docs/commands.md` specify the rules.
+//! The gate trusts no courier, not even its own. `docs/protocol/gate-protocol.md` and `docs/commands.md` specify the rules.
 
 mod blob;
 pub mod courier;

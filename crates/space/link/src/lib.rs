@@ -2,7 +2,7 @@
 //! end at any byte. No I/O and no clock: time is a parameter, and equal inputs give equal outputs.
 //!
 //! Each direction of a pass is one *stream* of length-prefixed messages, cut into numbered segments. Every frame
-//! carries at most one segment or repair symbol, and the acknowledgement of the opposite stream. See `docs/links.md`.
+//! carries at most one segment or repair symbol, and the acknowledgement of the opposite stream. See `docs/protocol/links.md`.
 //!
 //! A driver reports input with [`Endpoint::handle_carrier`], [`Endpoint::handle_datagram`] and
 //! [`Endpoint::handle_timeout`]. After any input, and whenever it has a new message to send, it drains

@@ -1,7 +1,7 @@
 //! The root chain's replica: a sans-IO state machine that satellites and gateways both run.
 //!
 //! Every replica stores, verifies and forwards blocks, votes and pending items. A satellite of the committee also
-//! votes and complains, and the node that the view names proposes. `docs/root-protocol.md` states the rules.
+//! votes and complains, and the node that the view names proposes. `docs/protocol/root-protocol.md` states the rules.
 //!
 //! # Driving a replica
 //!

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 const MAX_EXAMPLE_COUNT: usize = 10;
 
-/// `docs/promise-check.md` maps each rule to its promise.
+/// `docs/testing/promise-check.md` maps each rule to its promise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum Rule {

@@ -1,4 +1,4 @@
-//! Ed25519 statements, as `docs/formats.md` defines them.
+//! Ed25519 statements, as `docs/protocol/formats.md` defines them.
 
 use crate::tree::hash_parts;
 use orbital_protocol::{Ed25519PublicKey, Ed25519Signature, Genesis, Hash, codec};

@@ -1,7 +1,7 @@
 //! A validator's part in the endorsement of every center's checkpoints.
 //!
 //! Any two checkpoints of a log that it endorses beyond a final head lie on one branch, and it can show the range between
-//! them. That lets the root rule on every fork while one endorsing center is honest (`docs/root-protocol.md`).
+//! them. That lets the root rule on every fork while one endorsing center is honest (`docs/protocol/root-protocol.md`).
 
 mod chain;
 mod reports;

@@ -1,5 +1,5 @@
 //! Keeps one epoch's stored log intact and within its disk, on two background threads.
-//! `docs/storage.md` describes scrubbing, repair and retention.
+//! `docs/protocol/storage.md` describes scrubbing, repair and retention.
 
 mod final_prefix;
 mod prefix_fetch;

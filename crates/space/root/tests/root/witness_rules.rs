@@ -1,6 +1,6 @@
 //! The rules of witness votes, on satellite 1 of four. Satellite 4 proposes in every view.
 //!
-//! The modules have the names of the rules in `docs/root-protocol.md`.
+//! The modules have the names of the rules in `docs/protocol/root-protocol.md`.
 
 mod checkpoint_lock;
 mod claims;

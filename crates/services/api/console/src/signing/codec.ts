@@ -1,4 +1,4 @@
-// The borsh primitives of signed statements; see docs/formats.md.
+// The borsh primitives of signed statements; see docs/protocol/formats.md.
 
 import { encodeHex, type Bytes } from "../hex";
 
