@@ -44,3 +44,15 @@ Its bias of −12% is probably the 15% frame loss, which the fixed efficiency of
 
 The first measurement gave every satellite the same image, and the forecast of loads in `ten-byzantine` was 40% late. With distinct
 images the error is 0.2%. After 12 hours a satellite passes an image on over crosslinks, which the forecast does not model.
+
+## The forecast's inputs
+
+| Input | Source |
+|---|---|
+| Votes so far | The gateway of the command's center or, with a WAN and while that one is down, another |
+| Silent satellites and stations, share of missed passes | The fleet's health. No pass of a node that is down or unreachable counts. |
+| A proposer that is down | The gateways. For a command that no block holds, the trials add from none to all of a sweep of complaints |
+| Image transfer | The bytes that gateways have sent to the target, which `status` shows, and the capacity of its uplinks after framing, other traffic, and the share of frames that each gateway has had to repeat |
+| Cancellations for the target | Their bytes at the gateways, which precede the command in its uplinks |
+| A command that is not approved yet | The uplinks that the planner service would book for it, in format 4, for up to four targets at once |
+| Predecessors | Their own forecasts, under the same missed passes |

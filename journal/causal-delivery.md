@@ -51,3 +51,19 @@ I did not measure the two changes apart. A session's unsent items are still sort
 
 `model::delivery` in `orbital-command` checks the rule after each message, in 200 seeds. It fails without the barrier's check, and without the sync. `cancellation_delivery`, `cancellation_entry` and `migration` have the
 directed cases, and `gateway_start` in `orbital-byzantine` those of a gateway.
+
+## How each part keeps the rule
+
+| Part | How it keeps the rule |
+|---|---|
+| The entry | One cancellation names up to 100 commands of one satellite, in 58 bytes each. It includes a whole command only if neither its owner nor two people sign, so every node judges it without other data |
+| The store | A node syncs each cancellation to its disk before it sends anything more, and evicts none. One leaves when its target has signed for it, or 48 hours after its last window. Every peer gets a copy |
+| The barrier | In a pass or on the WAN, the sender first sends the cancellations for a satellite that its peer lacks, and then a *manifest* of all that it stores for it. Each later message that can start a command there names that manifest. The receiver discards it unless it has every cancellation in the manifest |
+| The check | A node sends no command that a stored cancellation covers. The gate checks again immediately before a start |
+| A gateway's start | A gateway stores no commands on its disk. It takes them from other gateways, or from a center's validators once five of them have repeated their cancellations. Until every center has done so, its briefings release only the commands that it holds |
+
+A lost frame, a full store or an unknown key therefore delays a command until the next pass, and never lets it overtake. The barrier is per satellite, so cancellations delay no other satellite's
+commands, and its own by about 3 s per 100 at 16 kbps. A gateway that restarts while three validators of a center are down gets that center's commands only from the other gateways.
+
+A fleet in format 3 has no barrier, and one order per cancelled command. Those leave first. The predecessors, confirmations and images of a cancelled command on board
+wait until the target has signed for its cancellation or the peer lists it, which `command status` shows. Such orders still count in format 4. One whose authority only its command can show delays nothing once the target has answered without listing that command.

@@ -79,3 +79,54 @@ report it as logged.
   signers in rounds, and only the first round precedes root traffic. Rounds could put a command ahead of its own cancellation,
   so a node that holds the cancellation withholds the command.
 - **A full quota counted as a verification failure,** and could have made a node ignore an honest peer for ten minutes. Found by reading.
+
+## The resulting rules
+
+### What a pass carries
+
+Each side of a pass first lists what it holds. Then it sends, in this order:
+
+1. cancellations, of which all but about 16 follow the first root traffic;
+2. root traffic, which has the whole link for its first 16 KiB, and then three quarters of it;
+3. commands for the peer, hazardous first, and each operator's by due time. Those that are due before the next planned ground pass keep the ledger's order. An untimed one
+   counts as due at the end of its window or in 12 hours, whichever is first, and precedes later commands. No operator's deadlines change the order among another's commands;
+4. its own outcomes;
+5. commands and outcomes that it carries for others;
+6. proofs that outcomes are root-final;
+7. chunks of software images and contact plans, then plan changes.
+
+Signers are served round-robin, each with up to 8 commands per class, 8 outcomes and 8 proofs in a round. A pass that lasts longer
+than an hour repeats the lists. A peer that does not answer gets its cancellations in every pass, and other data in the 1st, 2nd, 4th, 8th and then every 16th.
+A retired satellite gets only its own cancellations, outcomes and proofs.
+
+A carrier gets a copy of a command if the plan shows that it reaches the target by crosslink before the target's second ground pass. Without a WAN, or after 12 hours
+without an outcome, every peer does, and after those 12 hours also the image.
+
+### What a node keeps
+
+A carrier keeps a command until the target has signed for it. A gateway keeps it until its terminal outcome, and delivers it again if the target loses it. Copies with different signers
+are kept apart, so that a revocation leaves the valid ones, and a root-final proof replaces a receipt. What needs a key or committee that the node has not seen is verified again when the registry changes.
+
+When an operator's share is full, a node evicts commands that are cancelled or can no longer start, then accepted ones, then those that are needed last, each time of the target with the most bytes. Recovery commands go last.
+A gateway asks the validators again for what it has dropped, once it has space or its clock is corrected. Validators keep the newest 65,536 expired commands without an outcome, in case their own clock is ahead.
+
+### Images
+
+Images and plans travel in 4 KiB chunks, last first. Each chunk is verified against the SHA-256 digest on arrival, and a
+transfer resumes through any peer and across restarts. Clients upload an image to every gateway that they reach, and the others copy it over the WAN. Each
+keeps it while a command needs it, and for at least 30 days unless all loads that name it have ended and a new upload needs the space. In format 3, a load counts only from its upload or arrival. If every gateway lacks it, the command keeps its stage, and `command status` and the console flag the missing image. Run
+`orbital command upload FILE`. The load then continues; otherwise it ends with its window.
+
+A target collects its images by deadline, predecessors first. An untimed load's deadline is 12 hours ahead, or the end of its window. A timed load's is the last
+planned pass from which the uplinks can carry its image twice, with one pass to spare, before the next timed image must begin.
+Untimed loads whose windows end before a timed load is due still precede it, as far as their images together are no larger than its own. That includes the bytes of ended loads since the target's last start.
+
+A load displaces a stored image only if its transfer must begin within 48 hours, and before the next timed load frees its space. Such loads get the store round-robin by set of signers.
+If one of them does not fit, its target reports that, and `command status` shows it in place of a forecast.
+
+### Further bounds
+
+- A node remembers root-final outcomes for 30 days: 2,048 per satellite, or 256 of sequences.
+- It verifies at most 32 invalid items per peer and 10 minutes. Cancellations count apart.
+- The gate has 256 waiting commands per class, 512 more that are due soon, and 32,768 remembered ones; one operator gets half. Timed sequences are a class with 8,192 waiting, each counted once per 512 bytes.
+- The center's gateway decides whether an issue exceeds the limits, from the commands that it holds or that were issued through its center in the last day.
