@@ -46,3 +46,8 @@ The test on real processes found that.
 
 **Limits.** Honest copies of a part can differ in a signature, if a client signs twice and a faulty peer passes on the other one. Such a validator keeps its full copy.
 A pass over a year's shards takes 80 days. The size of a group is fixed once it has shards.
+
+## Scrubbing and reading
+
+A validator rehashes one shard per second and log, and probes full copies for loss. Each block from another validator's archive is checked against hashes in the own one.
+Archived records that the root does not anchor become a losing branch.

@@ -31,3 +31,18 @@ signature that matches no key is a finding of its own kind.
 
 Tried on paper and dropped: forbidding a client's old key once its new key has appeared. Validators admit submissions
 under their own newest head, so an honest log could break the rule, and would then fail every audit for good.
+
+## What a finding names
+
+| Finding | Cause | Without `--reference` it names |
+|---|---|---|
+| `checksum` | edited or damaged bytes | the submission; its first entry and the next 4,095 if no intact record follows |
+| `signature` | an entry changed by someone other than its author | the submission |
+| `branch-signature` | the same in a losing branch, or an entry that the fork's culprits invented. It passes if three running validators of one center, other than the culprits, hold the same bytes. A restore only warns, and `relog` omits the entry. | the submission |
+| `unknown-key` | a signature matches no known key, and some governance operations are in no given copy. `unverified_signature_count` counts them. | the first such submission |
+| `order` | a submission removed, repeated or moved | the submission |
+| `stored-tree` | the store's tree differs from its entries | 256 entries, or the damaged node's |
+| `stored-index` | one of the store's indexes differs from its entries | the span, about 1 MiB of entries |
+| `receipt` | a ground-final entry or its receipt was changed or removed | the entries after the anchor |
+| `anchor` | a change with valid signatures, such as a time or a rewrite by the author | the first differing subtree of the anchor |
+| `missing` | the copy ends before the anchor: truncated, stale, or still catching up | the first missing entry |

@@ -85,3 +85,40 @@ refuse a repetition, and tell a replay the root's order.
 Real processes, 4 satellites and 2 centers, 1,200 times real time, one run: with another operation pending, the leaked key's
 cancellation was refused at the other center 132 ms (wall time) after `submit` returned, including the start of the CLI. Both
 operations were final after 4 h, and the burn ran.
+
+## Rules that `draft`, `submit` and the nodes apply
+
+The drafters' clocks order only operations that were drafted against the same registry. The registry keeps one byte for each operation before the last 2,048.
+
+An operation's list of open commands has these:
+
+| Change | Listed commands |
+|---|---|
+| A principal's key, roles or limits, or its revocation | Those that need its signature, including confirmations. Cancellations only for a revocation or a lost role |
+| The hazard table | Those that become hazardous, and unapproved ones that become routine and would run |
+| A retirement, a lower `max_command_validity_ms`, the recovery rules | Those that become invalid |
+| `close-epoch` | Those of the epoch that are not root-final, except cancellations, and routine ones that are already on board |
+| Any of these | The successors of a voided command |
+
+A cancellation survives a new key of its signer: nodes count a principal's last 7 replaced keys on cancellations, and on no other order. A replaced key can submit nothing, but
+another operator or approver could log a cancellation that it has signed. So for a leaked key, put `revoke-principal` before `set-principal`, which ends that principal's replaced keys too.
+A node that has skipped a registry, or lost its disk, learns those keys from the operations that registered them. Validators repeat these operations to gateways, and peers
+exchange the newest 128 KiB of them, among the root's last 2,048 operations. The registry's records verify them. In a one-way pass, a node sends those of the signers of its cancellations.
+
+A revoked key can get the receipts of what it had submitted until the revocation is root-final, so that it can log its own revocation.
+
+Replaced keys can do nothing once `set-governance-keys` is in effect, since they may have leaked. The root cannot tell when a
+signature was made, so operations that overlap the replacement are protected in three ways:
+
+- Proposers take the replacement after the other operations that they hold.
+- `draft set-governance-keys` repeats every pending revocation. `submit` refuses a replacement that omits one, or that could overtake a pending operation:
+  without a WAN one at another center, and a later draft while 16 are pending. It reads every active log for that, and refuses while one
+  does not answer. If the keys have leaked, `--skip-center N` accepts that an operation there is lost.
+- A draft made while the replacement is pending needs the threshold of both the old and the new keys, and is valid under either.
+
+The last relies on the centers that the drafter reaches. If a revocation lacks the new signatures, `submit` logs it and then
+fails with a request to draft it again. It refuses any other operation that lacks them.
+
+For the retirement of a center, `draft` and `submit` read the pending operations of a center whose gateway is silent from its log, and those of all centers once a gateway holds 16. Without a WAN, `submit` of a retirement reads every active log, and refuses while that of a remaining center is unreadable: restart its validators, or `close-epoch` it first.
+It also refuses new keys for a center whose logs are all closed while another center does not answer, since that one may hold its retirement.
+If it counts a logged operation that never takes effect, submit that one again. As a fleet's very first operation, a retirement is applied without a listed result.

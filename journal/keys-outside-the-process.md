@@ -20,3 +20,7 @@ authenticates TLS. Tokens and ssh-agent support that. Nodes also sign with BLS, 
 | | A signer on the operator's machine, which shows the order and asks for a random code | Chosen. It takes every kind of key, and the server drops out of what is signed. With `y` as the answer, a page could swap the request while the operator types |
 
 SoftHSM has no PIN lockout and no removable slot. The messages for those two states are therefore untested against a token; the client's behavior when a key stops signing is tested with a stand-in.
+
+## A satellite's next key
+
+A further `--generate-key` command reports the same key. Whoever has the present key could report another one, so `draft` refuses a command with two.

@@ -96,3 +96,9 @@ intact satellites, and there are at most `2f`.
 | Intact satellites take the base for certified | It always resumes, but an incomplete draft then reverts a checkpoint that `f + 1` intact satellites protect |
 | Merkle links between each lock and the base's checkpoint | Safe, and live for honest logs. It needs a new item and running validators, for a mass wipe during an equivocation, and forked logs still need the next option |
 | **The draft prefers the branch that intact satellites accept, and governance can draft again from the certified block** | Every branch can be final, so the preference loses nothing against the earlier choice by height. The second draft keeps the reported entries, unless a hidden certificate is for another branch of their log |
+
+## The base and the locks
+
+Of several branches, the draft prefers a base that the intact satellites accept. The satellites vote only for descendants of the base. They take the highest certified block as their lock, and adopt the checkpoint locks and the blocks' anchors that the gateways know of. Intact satellites keep theirs unless the draft overrides them, and a block still needs 21 signatures. A satellite
+that restarts before its rejoin is final needs a new readmission if fewer than 21 others still vote, and so does one that has not resumed when a committee change becomes final. A readmission names
+one start of each satellite, so that it cannot be replayed after another loss. The root resumed in 4 to 12 hours in tests.
