@@ -68,3 +68,13 @@ All 25 fleet tests passed on their first run, which says little. Seven mutants i
 
 The three runs streamed blobs to disk instead of encoding them in memory. Without that the peak was 30,732 KiB, so the change
 was dropped.
+
+## The reserves
+
+Beyond an operator's limit of waiting commands, the gate admits three further groups of up to 128 each:
+
+1. any command in the hour before its start, or in the day before it if it must be held;
+2. in that hour, timed commands whose tolerance ends within 2 hours, and commands that wait only for a predecessor's lost outcome;
+3. commands that wait for no confirmation, predecessor or image.
+
+Recovery commands have a reserve beyond these. A cancellation beyond a limit that also names unseen commands cancels the waiting ones at once, and is recorded when its operator's share has space.

@@ -87,3 +87,15 @@ the checker knew, and nobody asked it.
 | The gate reads `list_past_executions` at a start | The command reads `executed` with its true time, and is not held. Only presence counts, since that record can be old too |
 | The `start` link names the disk's last write, and an idle gate writes every 10 minutes | The unproven period begins at most 10 minutes before the copy was taken, and not at the last logged statement, up to 6 hours earlier |
 | The checker takes `disk_losses` instead of `wiped_satellites` | No satellite is exempt. An unknown effect passes only inside a declared loss that a root-final link admits |
+
+## Timers and copies
+
+- An `outcomes` link waits on disk until a pass, and a crosslink takes those of timed commands once an hour. A satellite requests their proofs once a day, or at 32 links.
+  Gateways then log those links again, side by side, so that one path per center proves them all.
+- With a WAN, a link that holds a receipt stays on carriers for 6 hours, and goes to them only until two gateways have it. A carrier keeps a link that accepts a stored cancellation until that ends.
+- With over 64 satellites, a link from another gateway about other centers' commands waits up to 5 minutes to share a submission.
+- With a WAN, the next gateway in the registry also submits each outcome to its command's center, in case that center's gateway does not.
+- Each gateway sends copies of its uplinks and expiries to the next two that are connected. They keep up to 1,024 per sender, and log one that the sender has not logged after 6 s.
+- The 24 hours after which a gateway submits an entry to the next center double each time, up to 8 days.
+- A link under a replaced key is logged, and does not stop the delivery of its command. One of a retired satellite counts like any other.
+- A gateway repeats up to 4,096 receipts to a validator that connects. If a receipt has the size of the root-final anchor or a pending one, the gateway builds the evidence itself.

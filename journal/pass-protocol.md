@@ -83,3 +83,22 @@ repeatedly, and their whole backlog of commands from every carrier.
 
 The cost shows only in the two hardest cases. In "8 dead" the p99 wait for acceptance rises by 4.6%. In "no WAN" the p99 wait for
 the root rises by 3.0%, and that for a logged outcome by 9.6%.
+
+## The order of root messages
+
+1. The view certificate, if the view has a block.
+2. The final head: a certificate if the peer has the block, else each committee change that it lacks and a jump to the head.
+3. Heartbeats and an equivocation proof.
+4. The witness certificate, the prepare certificate and votes, for blocks that the peer has. They are checked again after every 32 blocks.
+5. Blocks, then lock reports.
+6. The certificate of a view without a block, and complaints with more than `f` signers. With two phases they precede steps 2 and 4.
+7. Reports, pending items, readiness signatures, denials, and the other complaints.
+
+A summary lists the range of each pending anchor, so a node that holds a merged anchor still gets its parts. Per log and summary, 32 KiB of pending anchors go one by one, with large
+anchors weighted by their slots; the rest goes as one, at most twice.
+
+A receiver that lacks a prerequisite keeps the message, up to 128 or 256 KiB per peer, and sends a new summary. Gateways do not echo one gateway's news to the others until a summary,
+every 15 minutes, shows that they lack it.
+
+A node holds one pending endorsement, one piece of evidence and one resolution or ruling per log, one rejoin request per satellite, one denial per satellite and undecided tail,
+and one lock report per satellite, which is replaced at most twice per view.

@@ -397,9 +397,75 @@ None of those recurred in run 19 (333e9094, at a load average of up to 500 and w
 | `accepted-is-not-missed`, 3 times | Two satellites decided 7 to 9 s late, within the same 4 s. Overload is likely, and not shown | Open |
 | The recorders of the hacked and the forked center did not finish | They were still proving histories, at 20 to 40 s each | Open |
 
+## What each rule accepts
+
+| Promise | Rule | Holds if |
+|---|---|---|
+| P1 | `acknowledged-is-stored` | each acknowledged submission is in the final log with its index, sequence number, time and content, unless its receipt is of a losing branch |
+| | `receipt-matches-log` | each receipt's root is that of the final log at its size, in a forked log until the fork |
+| | `receipt-has-quorum` | a sampled receipt has 5 valid signatures of its epoch |
+| | `replicas-agree` | every honest validator, wiped ones included, ends with the same log, at least up to the final anchor. Released segments are read from its archive |
+| | `log-order`, `client-order` | times never decrease, sequence numbers are consecutive, and a key's submissions are in the order of its calls |
+| Mirrors | `mirrors-agree` | each validator of the next two centers holds that log too |
+| | `loss-is-bounded` | a destroyed center loses only what it acknowledged in its last 5 s, and nothing that is anchored |
+| Audit | `audit-agrees` | each audit computes the checker's roots, and finds the copy intact. Where a hacked center has anchored beyond the end of its log, it must report that, and nothing else |
+| | `backup-is-complete` | a backup holds what was acknowledged 5 s before it, and an archive at the end the whole load |
+| Governance | `revoked-is-refused` | no center logs a submission of a principal over 10 s after its revocation |
+| | `operation-is-taken` | the root takes each root-final operation that has the threshold of signatures, once, and no other |
+| | `registry-matches-operations` | the final registry is genesis with those operations applied in the root's order |
+| Retry | `stored-once`, `stored-was-sent` | nothing is logged twice, or under a recorder's key without having been sent |
+| | `retry-returns-first-result` | a repeated submission gets its first index, and a conflicting one gets none |
+| | `rejected-is-absent` | a submission that failed with any error but "result unknown" is in no log |
+| P2 | `heads-agree` | all satellites, gateways, sessions and proofs have one hash per height, and headers name it as their parent |
+| | `heads-advance` | no session's head goes back, no anchor shrinks, and no closed epoch changes |
+| | `anchor-matches-log` | every anchor's root is that of the final log at its size, unless a hacked center has anchored beyond its end |
+| | `witnessed-is-kept` | the checkpoint of each witnessed proof is a prefix of the final log, and no ruling orphans a part of it |
+| | `tail-is-decided` | the root has ruled on the tail of every closed log. The schedule has no [undecidable case](../docs/guarantees.md#undecided-tails) |
+| P3 | `no-receipt-against-root` | no submission is acknowledged at an index on which the session's head had ruled before it was sent |
+| | `status-matches-root` | `root-final` is said only of winners, `orphaned` only of losers, and `contested` only in a forked log or an undecided tail |
+| | `status-is-current` | a read that starts after the session holds the ruling returns it |
+| | `status-never-regresses` | within a session, `root-final` and `orphaned` stay, and `contested` becomes one of them |
+| | `fork-is-attributed` | the root closes exactly the forked logs, and names at least 3 culprits and no honest validator |
+| P4 | `proof-verifies` | each proof is for the requested leaf, and verifies from genesis |
+| | `acknowledged-is-readable` | an acknowledged entry is never called absent, and `unavailable` only in a forked log or, also at the end, under a hacked center's anchor; at the end every sample has a proof, or lies above the anchor of a closed epoch and is reported as orphaned |
+| | `answers-are-valid` | the client library discarded no answer of an honest validator as invalid |
+| Subscriptions | `subscription-has-no-gap` | batches are adjacent, across epochs too; a rewind happens only in a forked log, above what was root-final; only the unprovable end of a closed, withheld log is reported as unreadable |
+| | `subscription-matches-log` | every batch that was not rewound equals the final log |
+| HTTP | `search-is-sound` | a search returns the acknowledged entry or nothing |
+| | `search-is-complete` | a page that says that it is complete holds the entry, unless that lost. At the end every search finds it |
+| | `event-stream-matches-log` | after its rewinds, the stream holds every command entry once and in order, and reports no other range as unreadable |
+| | `http-write-is-logged` | a write is logged once, at the returned position, apart from one copy of an orphan under another key, by `relog`; a refused one never, and one with an unknown result at most once |
+| | `durable-is-root-final` | each entry that a durable submitter has stored is root-final, also if its center forked or was destroyed |
+| Planner | `booked-once` | no station books a pass twice, and neither the stations nor any listed plan have two passes at once on a radio |
+| | `planned-is-booked` | a station has accepted each listed pass of the next 6 hours, except those of an added satellite |
+| Mission gate | `forwarded-was-sent` | a packet is passed on unchanged, and at most once |
+| | `forwarded-is-logged` | its digest is logged; once and in order of arrival, unless the center forked or was destroyed; once per log if it was hacked, or the gate has left it |
+| | `forwarded-is-root-final`, `forwarded-is-found` | its digest is root-final, without exception, and a search finds that copy |
+| P5 | `center-accepts` | outside its own outages, no center goes 10 s without a receipt, also while the root is down |
+| | `no-hazardous-without-quorum` | a hazardous command that is sent during a root outage does not run before the outage ends |
+| Commands | `executed-once`, `executed-is-logged` | a command is in the execution logs at most once, and only if a ledger has it. One with a private receipt is root-final at another center |
+| | `executed-as-ordered` | target, payload, window, execution time, tolerance and predecessor are those of the order |
+| | `executed-is-authorized` | a logged copy has one valid signature, or those of two keys if it is hazardous |
+| | `hazardous-is-root-final` | that copy is under the final anchor, and the root had advanced far enough before the execution |
+| | `outcome-is-true` | each logged outcome has the target's signature and agrees with its execution log |
+| | `outcome-is-logged`, `uplink-is-logged` | each execution has its result in a log, and outside a forked or private log an uplink entry. An unknown effect counts only if a declared disk loss erased the result and a root-final `start` link admits that period |
+| | `outcome-is-root-final` | each execution, also on a wiped satellite, has a root-final outcome that says that it ran or may have run |
+| | `outcome-is-at-two-centers` | the logs of two centers hold a terminal outcome of each execution |
+| | `refusal-has-cause` | `cancelled` has a logged cancellation, `missed` and `expired` follow the deadline, `predecessor-failed` has such a predecessor, `wrong-incarnation` a declared disk loss, and `unauthorized` a forked or destroyed log or a retirement |
+| | `cancelled-never-runs` | a command that its target has ever signed as `cancelled`, even on a disk that was then lost, is in no execution log |
+| | `accepted-is-not-missed` | a timed command that was on board in time is `missed` only after an old disk, or if no pass followed a clock fault or an outage that lasted over 50 minutes or included its time |
+| | `hold-has-cause` | only a satellite with a lost disk or a reset counter holds a command |
+| | `report-is-true` | a reported outcome is logged, a terminal report never denies an execution, and a command with a receipt is found and not orphaned unless its log can have orphans |
+| History | `history-is-true` | each history proof verifies, and what it lists as executed is in the execution log |
+| | `history-is-complete` | each execution of its period is listed, or lies in a period that it names as unproven |
+| Recovery | `everything-settles` | every submission has a result and a ruling, every root-final command an outcome or, if its target is retired, a report that it cannot start, and a forked or destroyed center a new epoch |
+
+The rules of P3 and P4 and `event-stream-matches-log` also apply to HTTP and Python, except that `status-is-current` judges only the last ones. A destroyed
+log may have orphans and rewinds, as a forked one may.
+
 ## Promises without a rule
 
-The promises with a rule are the table of `docs/testing/promise-check.md`. These have only the tests that their own pages name.
+These have only the tests that their own pages name.
 
 | Source | Promise | Why it has no rule |
 |---|---|---|

@@ -99,3 +99,17 @@ So a proposer keeps its view only below 4 hours. If all its successors are as sl
 The rule needs passes of more than 5 minutes, a WAN and a ground proposer. Without a WAN the same center reaches 2.22 on
 `no-wan`, where an honest proposer has 1.28. A pass with the proposer itself would be evidence there, but a proposer avoids
 that by sending no summary, so it was not built.
+
+## The remaining deadlines
+
+The [protocol page](../docs/protocol/root-protocol.md#view-changes) has the main ones.
+
+- In a two-way pass with a gateway that hears the ground proposer or a quorum of gateways, a satellite complains if no block holds a pending item after 5 minutes of the pass, and the item has waited
+  30 minutes and two block intervals. The anchors of that gateway's center do not count, nor anchors that their center's interval holds back.
+- The 3 round trips of a pending item are extended by the item's interval, up to 6 hours.
+- An anchor's wait belongs to the size at which it starts, and runs while the tip leads to that size. So neither a merged anchor nor a block with only the earlier anchors restarts it.
+- A satellite also signs for each following rank while the rank before is silent, up to five ranks, unless its last two views failed.
+- A gateway's heartbeat names the ground proposers that it has not heard on the WAN for 25 minutes.
+- The hour before the return to the sequencer doubles with each term whose sequencer lasted less than three days.
+
+On `reference`, these deadlines let a faulty ground proposer delay each item by 3 to 4 hours.

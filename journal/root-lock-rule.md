@@ -49,3 +49,12 @@ No search found a conflict. Both reductions are argued on paper; the mutants are
 Twins run honest code, so they rarely propose against a lock. After we made them deaf to blocks and certificates, the seeds
 caught "no lock", but first at seed 799. The unbroken code passes 10,000 seeds, of which 9,672 finalize blocks and change views
 during the faults. Random faults test liveness well and locks badly.
+
+## The rule `reports`
+
+On entering a view a satellite signs its lock's view and height. The view's first block carries `q` reports, and a certificate for its parent, which is at least as high as each of them.
+A view change then costs the complaint sweep, a report sweep, and the uncertified blocks. Only a two-phase fleet can have this rule.
+
+- A satellite complains if a view has no first block after 3 times both voting phases.
+- For liveness, a satellite whose rejoin request is certified but not final counts toward `f`.
+- A view's first block may extend a descendant of its justified base if it holds the readmission that names that descendant.

@@ -82,3 +82,17 @@ They ask a production replica whether honest nodes would accept a block, instead
 removes a rule is exploited at once. A faulty gateway can take the lead of the sequencer: it gives an anchor to one
 follower only, and the two complain about each leader that lacks it. Forwarding every item on the WAN would close that way,
 but not that of a withheld certificate. The bounds hold under a faulty leader anyway, so the adversaries use it.
+
+## The formulas
+
+**The window.** The least `block_window` of the final head and the block's ancestors counts, so a lower one applies before it is final, and no later head excludes an accepted block.
+Once a quarter of the window is in flight, the least interval between blocks doubles with each further sixteenth. With over 64 voters, that interval is 1/16 of the time that the blocks
+without a prepare certificate span, or 1/8 in a committee's first sweep, up to 10 minutes.
+
+**The quota.** The window has one *slot* per block. The anchors of a block pay for its slot in equal parts, and each pays one more slot per full 768 bytes. A busy center's anchor has about 400.
+A block holds no anchor of a center whose blocks above the final head fill its quota.
+
+**A center's interval** is 20 s. It starts to double when a quarter of the quota is used beyond one slot per `anchor_interval_ms`, or three quarters in all. Meanwhile the center's anchors wait,
+and then go as one. It does not apply in a block with evidence or a governance operation. A late endorsement gets a block that starts no interval, while such blocks fill less than an eighth of the window.
+
+Stored blocks are exempt from these rules, and from those on empty blocks and repeated logs. One faulty gateway in the sequencer can delay an item by about 2 minutes.

@@ -60,3 +60,15 @@ Encoded bytes in the tests `updates` and `large_state`, without the link's overh
 **The vote record** still holds the whole state, and is rewritten at each vote.
 
 **A proof file** still grows by one handover per change. Only a newer trust root than genesis would end that.
+
+## Parameters
+
+A head starts from the one that its recipient has, on passes, on the WAN, among gateways and validators, and to clients. It has the difference of each change of the registry and
+of each later committee, and only the logs and rejoins that have changed. A node keeps the registry's last 64 differences in memory; without them, it sends the whole registry. A proof travels without
+committee changes, and its recipient adds those of its head.
+
+If that exceeds 32 KiB between replicas, or 512 KiB from a validator to its peers or its gateway, the head lists the hashes of chunks of about 4 KiB.
+Their boundaries depend on the content, so a change of the registry changes only a few. A replica requests the chunks that are neither in its
+own state nor in its store, which lasts until it restarts. A peer that cannot answer gets all chunks, from a random one on. The store has 64 MiB, and evicts from the peer that has supplied the most.
+
+A fleet in format 3 has no differences or chunks. `governance draft` and `submit` refuse an operation that enlarges the registry beyond the limit of a head, and never a removal.
