@@ -66,3 +66,18 @@ that the busy client is really refused and that the others stay within twice the
 After the change there was one run, with a load average of about 200 and so a capacity of only 13,400 entries/s: the
 other clients lost nothing and had a p99 of 187 ms, against 826 ms overall, and 215,745 entries of the busy client were
 refused. The run at full capacity on an idle machine has not been repeated.
+
+## The resulting bounds
+
+| Bound or timeout | Value |
+|---|---|
+| Submission | 4,096 entries, 256 KiB |
+| Submissions without a result, per submitter | 4,096 and 4 MiB; under overload and from 8 on, also 250 ms of waiting to be sent |
+| In flight, per submitter | 64 at first, at most 1,024 and 1 MiB; halved on each refusal as overloaded |
+| Failover timeout | twice the observed latency, from 50 ms to 1 s; doubled after each failover without a receipt |
+| Failover | at once on a closed connection; after 2 timeouts of silence; after 5 without a receipt |
+| Move to a faster validator | after 3 round trips above 1.25 times the peers' median latency plus 2 ms, unless the submitter has a backlog; at intervals of at least 250 ms to 32 s |
+| Unanswered submissions of a replaced epoch | `UnknownResult` 10 s after the change; after 1 s if they had already waited 10 s and only the new validators answer |
+| Read | asks the next validator every 50 ms; fails after 10 s |
+
+A command or an operation that loses its sequence number to another process with the same key loses only once: validators then hold back the key's other submissions until it is logged, for at most 2 s.

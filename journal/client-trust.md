@@ -57,3 +57,26 @@ learning that its entries had lost; `wait_until_ruled` could return the winner's
 validator could delay `command status` for minutes by naming 1,024 false locations.
 
 Five mutants (`mutants/client-*.patch`) remove one rule each, and each makes its test fail.
+
+## The test of each rule
+
+The tests are in `crates/client/client/tests/client/`.
+
+| Rule | Test |
+|---|---|
+| A receipt has 5 distinct valid signatures, and its tree holds the leaves that the client recomputes from its own submission | `reject_forged_receipts` |
+| A ground-final answer extends the anchor in the client's newest head | `reject_receipt_that_does_not_extend_the_anchor`, `never_read_a_losing_branch_as_final` |
+| ...in an epoch that is still active | `reject_receipt_in_a_closed_epoch`, `show_entries_beyond_a_closed_epoch_as_orphaned` |
+| An answer under an older head is evaluated under the newer one, and its proof is rebuilt | `upgrade_stale_status_from_validators_with_an_old_head` |
+| The same holds for the largest witnessed anchor of each log, which is saved too | `hold_stale_validators_to_saved_witnessed_anchor` |
+| An undecided tail is never reported as orphaned | `show_undecided_tail_as_contested` |
+| The head comes from every reachable center, is saved, and never goes back | `refresh_the_head_from_another_center_in_the_background`, `keep_the_newest_head_across_runs`, `ignore_a_forged_head` |
+| Genesis never changes | `never_accept_another_genesis` |
+| Certificates are compared, and evidence of a fork goes to every center | `expose_a_branch_that_only_this_client_has_seen` |
+| Absence counts from 5 validators, a refusal from 3 | `report_absence_only_from_a_quorum`, `ignore_refusals_from_two_validators` |
+| A submission is logged at most once, also across epochs and with a shared key | `log_once_when_receipts_are_withheld`, `follow_a_planned_epoch_change_without_loss_or_duplicate`, `log_each_submission_once_when_two_processes_share_a_key` |
+| Each submitter has its own stream, so those that share a key keep their order, and their equal entries are all logged | `keep_order_of_each_pipeline_when_submitters_share_a_key` in `tests/ground` |
+| A faulty validator cannot confirm another process's equal entry | `stream_tags.rs` |
+| While a center is down its mirrors answer, and never prove an absence | `tests/center_loss` |
+| A page of control entries has no gap, a size comes from validators with a lease, and "lost" or "not logged" needs every center | `absence.rs` |
+| An outcome needs the target's signature | `show_an_outcome_only_with_the_signature_of_the_target` |

@@ -102,3 +102,44 @@ under a lock on which runtime threads waited, and now does so on a blocking thre
 
 Neither change was timed by itself, because the machine's load varied more than tenfold between runs. The benchmark now has two
 centers: with six, the validators' copies of other centers' control entries filled more than 8 GB.
+
+## The proof file, version 1
+
+A satellite numbers, hash-links and signs its outcomes, and signs the length of that chain in its passes. The file holds
+the last such statement before the period, the first after it and every link between them. It also holds the link with the copy
+that the satellite admitted, the entry that logged that copy, and the governance operations. Every entry is root-final and has an inclusion proof.
+An operation whose entry is orphaned needs none, since the head's registry confirms it.
+
+| Field | Check |
+|---|---|
+| `format`, `format_version`, `genesis_hash` | `orbital-command-history`, 1, and the hash of the verifier's genesis |
+| `head_hex` | An encoded root head with its state and committee changes, which verifies from genesis |
+| `root_records` | Each is a log's anchor under a final head, as in an entry's proof, and is used |
+| `entries` | `entry_hex` is the leaf at `index` of that anchor, by `inclusion_hex`. They are in order, and each is needed |
+| `unanchored_operations` | Optional: applied operations whose entries are not root-final, each needed to reach the head's registry. `logged_at_ms` is the author's claim. It is at most that of any later operation, and 0 for a change of the committee, so it can shift only when a signer's key reads as removed |
+| `summary` | Equals the one derived from the entries: `satellite`, `from_ms`, `to_ms`, `is_complete`, `gaps`, `commands`, `content_hash` |
+
+A statement is before or after the period only if the satellite's clock and the time of its entry agree on that; the chain's
+first link needs only the former. A center cannot move an outcome out of the period by logging it with an earlier time.
+A statement that was logged after its key was replaced counts only if the hash chain connects it to one under a valid key.
+
+## Bounds
+
+A validator finds a command's entries in an index that evicts nothing. Repeated entries
+are not indexed. For one command, an answer holds at most the 4 oldest and 4 newest entries of each kind from each client or
+satellite, and those with valid signatures count separately, so nobody can displace another's entry. In an answer of over
+512 entries, those shares shrink.
+
+The index is stored with a checkpoint, from which a start continues. While the disk is full, new items stay in memory.
+
+A validator hands gateways at most 32,768 open commands of one submitting principal. That principal's later commands wait in log order until
+earlier ones end; cancellations and the commands of other principals do not wait for them. In a full share, a new command first replaces the
+principal's oldest expired or unauthorized one, which is then never delivered. Validators refuse an excess of cancellations instead.
+
+What one gateway logs about one principal's commands, or about unknown ones, takes at most twice that principal's share of the HTTP server's memory.
+
+- A proof takes memory for what the satellite has signed since the start of the read, and for the orders that ran: the file's
+  content. Any other order for it takes 48 bytes, and a repeated or forged statement none. `command history` holds its whole list.
+- A flood still takes disk space, since a log deletes nothing.
+- `history --from`, `campaign list` and a draft of an operation skip the old entries that three validators say they do not need, and look up the older
+  commands that they meet. In format 3 they read all. A proof reads its period with 3 days on each side, and further only to close a gap.

@@ -72,3 +72,12 @@ now start at the first command that awaits a receipt, or use an index. A new roo
 The first telemetry test assumed that a consumer receives packets as soon as the kernel has completed its connection. The
 gate subscribes it slightly later, so the test had a race; it now sends markers until one arrives. The Yamcs test passed
 without a change to the gate.
+
+## Timeouts and buffers
+
+- After a pause inside a packet, a telemetry connection is closed. A command connection continues with the next write, and rejects that too if it is the packet's remainder. It is closed if whole packets arrive that would fit inside that remainder, and after 8 timeouts in a row. Eight bad frames in a row also end a connection.
+- One thread reads all UDP ports, each into a buffer of 64 MiB. A loss is reported within a second, and one that continues at least every 64 s.
+- Once over a million digests wait for the disk, a TCP sender waits. Over UDP, or once the disk has stalled for 10 s, packets pass with `telemetry-dropped`.
+- Digests are logged again once nobody has proven them under the root's anchor for 6 timeouts while some center answers, or once new validators answer while the old ones log no closing entry.
+- A stop reads each TCP input until it is silent for 250 ms. If the queue cannot be written within 10 s, the gate logs the unsynced digests directly, and each unsynced telecommand is `command-failed`.
+- A datagram for a closed port is counted by the host's ICMP answer, which another machine sends only at a limited rate.

@@ -51,3 +51,35 @@ a burn with a pending revocation, and a forecast that is an hour too early.
 - The entry of `close-epoch` looked like the end of a log, but the operation is pending for hours. Any entry of the next epoch is a sound date.
 - An unapproved order still ends at the watermark, not 48 hours after its window. The watermark is a quorum's statement that no earlier approval can commit.
 - An eviction from the server's catalog made its center unread for good. No entry names an order that was created later, so it now affects only older commands.
+
+## The resulting rules
+
+A terminal stage stays, whatever is logged later; only an outcome that shows a run replaces it. A stage without an outcome therefore becomes terminal only when no
+earlier entry can still change it:
+
+- The watermark of every open log has passed the last start time, which takes up to 30 s. An entry has the time of its
+  block's proposal and can commit later, so until then an approval can still replace `window-ended`.
+- No hazard table that was logged by then, and that makes the command routine, is pending, even if its entry is orphaned. If no gateway has it, submit it again.
+
+Among several outcomes, `executed` or `forwarded` comes first, then
+`failed`, then a refusal, then `effect-unknown` and `wrong-incarnation`, and last the newer of `accepted` and `held`.
+Newer means signed later: within a boot by sequence number, and across boots by the signed time, with a boot that never held the command first.
+
+Earlier registries are rebuilt by replaying the logged governance operations from genesis until the result has the hash
+of the root head's registry. A client caches the result in `client-operations`. A command that its target admitted is judged under the registry closest to its logging that
+authorizes it, since a satellite learns of a change hours later. A signer whose key had been removed by then is marked.
+
+A command is *released* once it has had its signatures and the finality of its class. Its earliest start is the latest of these bounds,
+and it has none once its target has signed its cancellation.
+
+| It cannot start before | That bound applies |
+|---|---|
+| Its first start time | Except to a recovery command |
+| The planned passes have reached a quorum of satellites, counted from its issue | To a hazardous command that only an unread center can have released. Finality takes twice that, except with witness votes, which have no such bound |
+| The first planned route to its target, after the least time that its finality takes | While no uplink or outcome is logged, every log is read and whole, and every gateway answers and shows no contact with unlogged uplinks |
+| Its predecessor may have run | If the predecessor's report can be read |
+| The planned contacts since its last two-way pass can carry the rest of its image | While every gateway answers |
+
+A log is not whole if it was closed without its closing entry, by `close-epoch` or a fork, and the order is older than the next epoch's first entry.
+
+The end of a closed log that has no successor is undated, and counts from 48 hours after the entry of its operation.
