@@ -47,3 +47,8 @@ Median error at submission, from `forecast_error SCENARIO 2000000`, one run each
 
 The error of the arrival is either near zero or a whole pass, so its median jumps. `ten-byzantine` is still worse than before, and its
 late case covers only 56% of the root proofs. The suspected cause is the second test, which needs more passes to find a satellite unreliable; that was not measured.
+
+## The record of passes
+
+A contact of over an hour counts as a pass per half hour. The record, `passes` in the gateway's data directory, holds at most 1,024 passes. A station's outage leaves the satellites that it misses `silent`, never `down`.
+If no gateway answers, all stations are `unknown`. A satellite's next pass is its first planned one with no node that is `down` or `unreachable`. A figure about a mirror is one that three validators of another center have reached.

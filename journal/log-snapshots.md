@@ -39,3 +39,12 @@ because the peers still had the blocks of its whole 8 MiB.
 
 **Limits.** The prefix is fetched one chunk at a time, and a validator cannot serve a part of it. For a new mirror, three validators therefore fetch it over the WAN, and the other four
 mostly from them. Copying the indexes from peers, instead of encoding the records again, would end the incomplete period about 80 times sooner for a disk whose archive has survived.
+
+## Conditions of a snapshot
+
+Five validators of one center must offer the same
+snapshot, and its tree must be a prefix of the root's anchor. A validator offers one only while it has verified those records, or its shards of them, in its archive,
+and can serve them. Without five offers within 10 s, the whole log is fetched first.
+
+The earlier records then follow in the background. Until they are stored, the validator votes and anchors, but offers no snapshot, refuses reads of them and an audit, and
+leaves that log's commands to its peers.

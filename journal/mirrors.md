@@ -183,3 +183,30 @@ Each of these had a failing test before its fix.
 
 The salted nonce prefix was found sound: it stays secret, the message still enters the nonce, and the public key is derived
 from the signing scalar.
+
+## Sources, control copies and returning validators
+
+A mirror pulls, on threads of lower priority, so no receipt waits for it. While five validators of the log's center are down or
+lack the anchor, it also pulls from every other center that holds a copy, retired ones included. So a center that gains an assignment
+fetches the whole log by itself.
+
+A control copy keeps one
+proof per entry for good, and is rewritten once a third of its proofs have been replaced by newer ones. Proofs of
+entries above the anchor are renewed after a new anchor, at most every 15 s. Chain links and the outcomes of other
+centers' commands are not copied, because every center logs them itself.
+
+A validator with an empty disk fetches its center's earlier epochs before it joins consensus, unless two peers state that they hold no more, or its peers have lacked a quorum for 10 s. A start does not ask for certificates if four peers are running already.
+
+`orbital_validator_incomplete` is 1 while, for any log that the validator stores in full:
+
+- it lacks root-final entries, or a losing branch that a source lists or may still list;
+- the log has no anchored closing entry, and a source or a connected predecessor has not answered or failed, or has offered a larger receipt. For a growing mirror, each source's first receipt counts;
+- its head does not list its key, or shows an earlier epoch of other keys as `closing`.
+
+An old validator sends its commands to the gateways until five new ones hold every log. Those of a retired center ask its first mirror instead.
+
+Until five validators of each mirror have answered them, the validators of a rebuilt center refuse to say that the old epoch lacks an index above its anchor.
+
+If a center is restored from a backup that ends before the root's last anchor, no entry can be proven against that anchor,
+because the proof needs hashes of the lost entries. A validator therefore keeps the newest root head whose anchor its log
+holds, in `epoch-E/matching-head.*`, and its peers fetch that head with the log. The same holds for the largest witnessed anchor.

@@ -50,3 +50,17 @@ Of 367 re-saved variants of the nine kinds of input file, none was misread. One 
 
 The scenario generator had its own two-body model, last in commit 7501f25. Its shapes `polar-orbits` and `inclined-orbits` now use
 the predictor, so a seed gives other passes than before, and these shapes have the predictor's limit of 40,000 satellite-days.
+
+## Ambiguous element files
+
+| Input | Result |
+|---|---|
+| A wrong checksum or line length | Refused, with the line number |
+| Without `--names`: a short line without a colon above the first name, which can be a title or a name without elements | Refused, with the line number. Start a title with `#` |
+| Without `--names`: AMSAT's header, or any other one | Skipped, with a note that names its last line |
+| A sentence between two TLEs, or a mail's signature | Skipped. A remark that could be a name is refused; start it with `#` |
+| An OMM for another body than Earth, frame than TEME, time system than UTC or theory than SGP4; SGP4-XP (ephemeris type 4) | Refused |
+| An epoch more than 180 days from `--start` | Refused, unless `--max-element-age` allows it |
+| An epoch more than 14 days from a part of the period | A warning |
+| Two satellites with one catalog number | Refused, unless they have different orbits at one epoch, or the number is temporary (0, 70000 to 99999, 270000 to 339999, or from 700000000) |
+| Two satellites with one name or international designator, of which only one has a permanent number | Refused. With `--names`, both numbers can belong to one satellite |

@@ -76,3 +76,19 @@ above the notices, so a full share would then evict the earlier notices first.
 | A second station's gateway killed | Its passes moved, and a burn due in 6 hours ran |
 | A pass cancelled and added in Python | `cancelled`, then `booked` |
 | Renewal | The plan still reached 82 hours ahead at the end |
+
+## Behavior under failures
+
+| Failure | Effect |
+|---|---|
+| The active instance dies or hangs | Its lease expires within 10 minutes, and a standby takes over within 3 more. On a fast clock, the lease lasts at least 8 s of wall time. |
+| It dies after a station has accepted a change, and before that is logged | Its successor sends every station the logged plan. |
+| Two instances consider themselves active | Stations obey the one that took over last. |
+| The active instance refuses its input files | It yields to a standby whose files are valid. Without any valid files it still applies outages and requests. |
+| A station's endpoint does not answer | Nothing new is booked there. Its passes can still leave the plan, and it gets its schedule once it answers. |
+| A station refuses passes | The service asks again after 15 minutes, and renews any 12 hours that have less than three quarters of their ground passes. |
+| The profile's center is down | Changes are logged at another. |
+| The gateways that answer lack a logged change | The service keeps it, and logs it again at the center that it uses. |
+| No instance runs | The fleet flies the last plan. `OrbitalPlanEnding` fires two days before its end, or before a day without passes. |
+
+In format 4 the service reads only the open commands and the recent plan changes, at its start and once a day.

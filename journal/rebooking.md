@@ -142,3 +142,11 @@ and no booking limit broken. Its median excess was 0.6 s of wall time, which poi
 Whatever a decision needs is in the plan and the gateways' reports. An instance also remembers seven days of passes, because plan changes
 expire after two, and when and why it booked each pass. A successor therefore charges earlier urgent passes to the budget, and assumes
 that satellites know their crosslinks.
+
+## Parameters of the policies
+
+- A probe's interval is half of the node's silence so far. A station gets a satellite that answers, the target of a command is probed at once up to its fourth miss, and one of several sites keeps a pass every half hour.
+- The rebooking period is 9 to 13 hours for 31 satellites. `rebooking` changes its first three quarters, or with over 64 satellites its first half.
+- The expected proof takes the sweeps that the gateways report: two while an endorser is away.
+- Spare passes have a price that rises as they run out. A new instance counts flown passes from 47 hours before its start.
+- For a logged command on an accelerated clock, the margin at the end of a pass grows by 0.5 s of wall time.

@@ -67,3 +67,29 @@ round trip needs 12. Two faulty sources leave at least 0.54 of that rate. Record
 On 20 Mbit/s the median lag was 2.1 s and the largest 15.3 s. Catch-up reached 67 Mbit/s at 80 ms and 53 at 150. One run of 230 s at 24 centers
 had 32.6 Mbit/s of egress, a largest lag of 10 s, and a p99 of 240 ms for receipts, against 24 ms in a run without mirrors that ended before the first
 root-final entry. [The lag of a mirror](mirror-lag.md) has the causes, and replaces the window's controller and the probe.
+
+## Stripes, timeouts and the transfer window
+
+| Copy | Who fetches | If it does not supply its peers |
+|---|---|---|
+| Full | The validators own stripes of 20 s in turn, by their clocks. The others copy from the owner. | The next owner fetches whatever has been missing for 1.25 s, and the one after it what has for 2 s. In a backlog or on a congested link they do so only once their peers have supplied almost nothing for 2.5 s, 5 s and so on. One that is down is skipped. |
+| Control | One validator per log fetches the proofs. All seven list the indexes. They ask the mirrors of a center that is retired or down. | The next one fetches after 3 s, the third after 6 s, and all others after 9 s. |
+
+Up to seven sources are asked for consecutive chunks at once. The window holds one chunk more than arrives in 1.25 s. A mirror requests the records of each new receipt
+at once, without waiting for earlier answers. Sources take turns of
+16 requests. The oldest request is repeated to an idle source once it has lasted twice as long as that source's own, and over the WAN seven round trips, and a source that
+is overtaken or sends short chunks is left out for a while. While three validators of the own center offer the data, no other center is asked.
+
+Until the first governance operation no key can have changed, so an invalid signature is never accepted. A proof from a peer can be one renewal behind.
+
+| Fault | Behavior | Test in `crates/ground/transfer/tests`, `tests/ground` or `tests/center_loss` |
+|---|---|---|
+| Center destroyed at 20,000 entries/s | its mirror rebuilds it | `lose_no_root_final_entry_and_rebuild_the_center_from_its_mirror` |
+| Two sources are silent, slow, stale or lie | one validator is polled every 250 ms, in turn | `stay_within_five_seconds_of_a_growing_log_despite_two_faulty_sources` |
+| Two validators of the mirror withhold, delay or alter records | the lag stays below 5 s | `follow_a_growing_log_despite_two_faulty_validators_on_each_side` |
+| Two sources send short or late chunks | at least half the rate remains, also with one honest holder | `*_at_half_rate_or_more_despite_two_slow_sources` |
+| Two sources omit control entries | a range is complete once three have listed it; one is polled per second | `store_every_control_entry_and_its_root_proof_despite_two_faulty_sources` |
+| The center forks | the holder of the longer branch sends the evidence to the root. A copy on another branch does not count for an anchor, and changes to the anchored branch as soon as that is root-final, also by witness votes. | `report_the_other_branch_and_follow_the_root_while_the_epoch_is_open` |
+| A mirror crashes | it fetches again what it had not synced, at most 4 s | `mirror_both_epochs_through_kills_and_a_change_of_validators` |
+| A kill or an unfinished fetch leaves records without their receipt, and the center certifies others | the mirror sets its records aside and follows the receipt. It returns to them if the root anchors them. | `follow_certified_branch_after_restart_with_other_branch_without_receipt` |
+| Low disk | the full copy stops growing | `pause_on_low_disk_and_then_archive_release_and_repair_the_mirror` |
