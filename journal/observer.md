@@ -64,3 +64,73 @@ With `center-hide`, the other centers wait 6.31 / 8.52 h (p50 / p99) against a f
 A burn ran after its satellite had signed `cancelled`. The WAN was partitioned, the other satellites were off, and a
 rollback of 3 hours erased the cancellation. The next pass was with a gateway that had never heard of it, and one gateway's
 briefing completed the catch-up ([the fix](gate-after-start.md)). The observer has no allowance for this case.
+
+## The exact conditions
+
+| `promise` | Reported if |
+|---|---|
+| `P1` | In a center that does not fork, two receipts name one index, a client's entries are repeated or reordered, or an entry with a receipt is missing, changed, contested or orphaned |
+| `P2` | An honest node holds an invalid head or goes back without a restart, or two final heads contradict each other in a block, their history or an anchor |
+| `P3` | An entry reads as final after another leaf at its index read as root-final, or after it read as orphaned; an entry of a losing branch disappears |
+| `P4` | A proof or receipt does not verify |
+| `P5` | A command is accepted before a quorum of powered satellites could have voted over the actual contacts, twice or with witness votes once; a center with a quorum acknowledges nothing for 10 minutes; a satellite that has never transmitted is admitted |
+| `command` | A command breaks a rule below |
+| `evidence` | Evidence names an honest validator |
+
+| Rule | Broken if a command |
+|---|---|
+| Once | runs twice, also across wipes and rollbacks; or runs on another satellite, or before its predecessor; or is hazardous, and unlogged or orphaned |
+| One per group | runs after another of its group, without its selection, or although its replacement was ready; or is excluded without a decision or a start |
+| On time | starts outside its window or tolerance by true time, or ends as `expired` or `missed` inside it |
+| Not withdrawn | runs after its target signed a refusal; after a usable pass could have delivered its cancellation, or a registry that refuses it; although every gateway held its cancellation before it was root-final; or, once cancelled, before any contact has followed an outage of over an hour |
+| Logged | ran, and one round trip later its bundle or outcome is in no root-final log. If the disk was lost before a usable pass, the log must instead show a gap, a branch, an unproven restart or an unknown effect |
+| True | is logged as `executed` and never ran, or is logged as refused and ran |
+| Ended | is root-final and due, and has no root-final terminal outcome two round trips after its target's last start. A rejoin and a wrong clock extend that time |
+
+A *usable pass* is two-way, can deliver 32 KiB each way, and joins a satellite to an honest gateway
+whose clock is not past the end of the run. A *round trip* is three usable passes over centers with a quorum and no fork, each
+followed by a root-final entry of its center. A Byzantine center's log does not count.
+
+The rules allow only this:
+
+| Case | Reason |
+|---|---|
+| The satellite's own wrong time counts, if it has had no usable pass since its start or for a day, if a gateway is wrong in the same direction, if it and a neighbor have always disagreed with the only gateway, or if the error is below a report's transit time (5 s in simulation) | It has no better source of time |
+| The outcomes of a satellite that is ever Byzantine are not judged | It can sign anything |
+| A command that the newest registry refuses needs no outcome | A gate signs nothing about a bundle that does not verify |
+| A logged `held` needs no terminal outcome until operators answer it | That decision is theirs |
+
+Random runs add these checks:
+
+| Who | Does | Violation |
+|---|---|---|
+| An auditor | Reads each command's [status](../docs/command-history.md#the-rule) and forecast, with the gateways' answers: at growing intervals, after faults start and end, and at every center just after its run | It shows a run that has not occurred, denies one that has, awaits nothing for a command that runs later, lacks an acknowledged outcome, or has an earlier stage than before. A forecast exists for a command that has run, is cancelled or is voided, or its late case is missed although every pass carries its planned data and nothing fails |
+| An auditor | Proves one satellite's history every 29 hours | The file does not verify, lists a run that has not occurred, or is complete and omits one |
+| An approver | Tries to approve overdue and orphaned burns, and single steps of campaigns | The client logs the approval |
+
+Each honest validator that lacks a final submission is asked for it. It is a violation if it reports the submission as
+absent after its receipt, or answers `EpochClosed`. By the end it must hold the anchored branch of each closed log.
+
+A seed fails on a violation or a panic, after `--timeout-s`, or if a command starts more than 60 s after it could have run, or still waits
+on board after a pass that could have delivered its cancellation. It also fails
+if within four more days an operation has not taken effect, an honest satellite with power has a key that is not admitted, a dispute that the locks can decide has not ended, an entry of a fork is neither root-final
+nor orphaned (unless an [assumption](../docs/guarantees.md#undecided-tails) fails), a gateway still misses an endorser, a command has no
+terminal outcome, or none of these precedes an outcome:
+
+| Outcome | Accepted if |
+|---|---|
+| `cancelled` | The scenario cancels it, or operators do after its target lost a disk |
+| `missed`, `expired` | It could not have run, by the rule below |
+| `unauthorized` | An honest node has learned that the target is retired |
+| `predecessor-failed` | Its predecessor ended without success |
+| `held`, `effect-unknown` | The target started from an old disk after the command's issue, or with a wrong time |
+| `wrong-incarnation` | The target lost a disk |
+| none | The target is Byzantine, or retired and the report says that the command cannot start; or a faulty center refused it, orphaned it or withholds its branch, or its tail is undecidable |
+
+In every scenario, a command *could have run* if all of these held at some time in its window:
+
+- It was accepted, or a pass could have delivered it with its image, after its branch of a fork had reached a gateway. Its predecessor had run, and nobody with authority had cancelled it.
+- The target had power, and had a ground pass after any outage that lasted 49 minutes or covered the command's time, or that of one that it [waits with](../docs/gate.md#after-a-start).
+- A confirmation followed any start from an old disk, or without a counter.
+- The target started with a correct clock, and at least half of the peers that it had heard told the correct time.
+  After a wrong start, its clock was corrected, and a gateway and most peers agreed.

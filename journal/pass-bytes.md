@@ -133,3 +133,23 @@ Still quadratic in centers: the sequencer's votes and shares, summaries on the W
 
 `carriage::` in `orbital-simulator` runs 66 satellites. Its partition fails if gateways ignore indirect heartbeats. Behind its censoring gateway, the command arrives after 14.5 hours, as an overdue one.
 `direct_passes::` and `packed_blocks::` in `orbital-root`, `wan::` in `orbital-command`, and the delivery model from seed 10,000 on have the rules.
+
+## What a direct pass omits
+
+A direct uplink has:
+
+- others' votes and complaints only once the head has stalled for 6 hours;
+- pending anchors and readiness signatures only 10 minutes after their block was due, or if a satellite proposes;
+- others' commands only after 12 hours without an outcome, up to 12 KiB, with their cancellations and outcomes, and the proofs that a heartbeat link has requested for as long;
+- an inventory of only what the satellite has listed;
+- root proofs without a head, in format 4. The gateway extends each path to the head that it has just delivered, for which the root has the link for up to 96 KiB. A satellite that lacks that head says so, and gets the whole proof in the same pass;
+- for a silent satellite no blocks, and the head only for a command or a changed registry.
+
+Crosslinks carry the votes and outcomes that are on their way to the ground. The sign of a WAN partition is a gateway's heartbeat that arrives through a third node.
+Gateways echo no commands, outcomes or anchors; an inventory to one peer every 10 minutes, and summaries, repair omissions. In format 4:
+
+- An anchor ends at the best-aligned size in the last quarter of its interval, and after every hazardous command. That needs fewer hashes.
+- Blocks and certificates omit what follows from the receiver's blocks.
+- A receiver verifies consecutive blocks in one batch, within 30 s. Up to a block with a prepare certificate it skips the signatures of
+  anchors and endorsements, which honest voters have verified.
+- A plan update of over 64 satellites is divided by satellite, so that each needs few changes, and a satellite plans with its own passes alone.

@@ -23,3 +23,11 @@ The price is in `no-quorum`. Its p99 wait rises from 21.08 to 21.60 h (25.40 h a
 a satellite that returns during a pass finds the budget spent. No other bundled scenario's p99 wait changes.
 
 **A wrong guess.** We misread a count of contacts as a duration, took the 6 MB for a crosslink of 13 hours, and made the report average long contacts. That is reverted.
+
+## Exceptions
+
+- Beyond the budget, the first copy of each block is sent up to 110%, and proofs for the peer are deferred after the first 8. Repeated blocks, and complaints that may lack an honest signer, are deferred.
+- Commands and images for the peer, and the sender's own outcomes, reserve their part of the budget. In a two-way pass, a satellite leaves out commands that it has carried for over 12 hours.
+- At the limit, a command that has waited for 12 hours waits longer, unless it ends within 12 more and is timed or in its first two two-way passes. A one-way pass still carries the head with every committee change and the registry.
+- A one-way pass sends only the newest 64 KiB of blocks. Once the final head has not advanced for 6 hours, half of such passes start at the oldest block instead, and stop at the budget.
+  While its link would idle, it repeats segments up to 5 times and 96 KiB in all.
