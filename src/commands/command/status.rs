@@ -53,11 +53,15 @@ pub async fn report_command(
         .with_context(|| format!("cannot read command {id}"))?;
     if wait {
         report.apply_time(session.get_time()?);
-        if report.stage == CommandStage::AwaitingApproval {
+        let CommandView { progress, explanation, .. } =
+            CommandView::from_reports(session, std::slice::from_ref(&report)).await?.swap_remove(0);
+        let mut obstacles = explanation.into_iter().flat_map(|explanation| explanation.obstacles);
+        if let Some(obstacle) = obstacles.find(|obstacle| obstacle.kind == "unapprovable") {
+            eprintln!("warning: {}", obstacle.text);
+        } else if report.stage == CommandStage::AwaitingApproval {
             let signer = if report.command.signatures.is_empty() { "its owner" } else { "a second operator" };
             eprintln!("waiting for {signer} to run `orbital command approve {id}`");
         }
-        let progress = CommandView::from_reports(session, std::slice::from_ref(&report)).await?[0].progress;
         if let Some(text) = OrderFormat::new(session)?.format_forecast(progress, report.class, report.stage) {
             eprintln!("{text}");
         }

@@ -42,7 +42,7 @@ impl SignerContext {
             check_not_finished(report)?;
             check_not_cancelled(report)?;
         }
-        self.check_choice(report, choice)?;
+        report.check_choice(choice, self.now)?;
         let members = group.list_members().filter(|member| choice.is_none_or(|choice| choice == member.get_id()));
         let approved = members.filter(|member| member.request.is_authorized).map(GroupOrder::get_order);
         let last = approved.max_by_key(|order| order.not_after).unwrap_or(&report.command.order);
@@ -59,22 +59,6 @@ impl SignerContext {
             (false, true) => SignatureEffect::RequestSelectionOfNone,
         };
         Ok((Permission { effect, report, request }, order))
-    }
-
-    /// Checks the second signature on an order with a group link.
-    pub(super) fn check_group_approval(&self, report: &CommandReport) -> Result<(), CommandRefusal> {
-        let order = &report.command.order;
-        let Some(group) = report.group.as_ref().filter(|_| order.extensions.group.is_some()) else { return Ok(()) };
-        report.check_group_link(order)?;
-        check_not_started(report)?;
-        if let Some(decision) = group.find_last_decision()
-            && order.get_group_role() != GroupRole::Alternative
-            && decision.get_id() != report.id
-            && decision.revision >= order.get_group_revision()
-        {
-            return Err(CommandRefusal::Superseded { command: report.id, decision: decision.get_id() });
-        }
-        if let CommandAction::Select { choice } = order.action { self.check_choice(report, choice) } else { Ok(()) }
     }
 
     /// The gate cannot wait for a member that it has lost with its disk, so that must be on board again first.
@@ -105,10 +89,28 @@ impl SignerContext {
         let revision = approved.map(|other| other.revision).fold(order.get_group_revision(), u32::max);
         Ok((first.unwrap_or_else(|| GroupMember::from_order(order)), revision.saturating_add(1)))
     }
+}
 
-    /// `report` is that of any order of the group. A selection ends the other members, so no later one can name them.
-    fn check_choice(&self, report: &CommandReport, choice: Option<CommandId>) -> Result<(), CommandRefusal> {
-        let (Some(group), Some(choice)) = (&report.group, choice) else { return Ok(()) };
+impl CommandReport {
+    /// Checks that its group leaves an order with a group link anything to approve.
+    pub(super) fn check_group_approvability(&self, now: MissionTime) -> Result<(), CommandRefusal> {
+        let order = &self.command.order;
+        let Some(group) = self.group.as_ref().filter(|_| order.extensions.group.is_some()) else { return Ok(()) };
+        self.check_group_link(order)?;
+        check_not_started(self)?;
+        if let Some(decision) = group.find_last_decision()
+            && order.get_group_role() != GroupRole::Alternative
+            && decision.get_id() != self.id
+            && decision.revision >= order.get_group_revision()
+        {
+            return Err(CommandRefusal::Superseded { command: self.id, decision: decision.get_id() });
+        }
+        if let CommandAction::Select { choice } = order.action { self.check_choice(choice, now) } else { Ok(()) }
+    }
+
+    /// This is the report of any order of the group. A selection ends the other members, so no later one can name them.
+    fn check_choice(&self, choice: Option<CommandId>, now: MissionTime) -> Result<(), CommandRefusal> {
+        let (Some(group), Some(choice)) = (&self.group, choice) else { return Ok(()) };
         let member = group.list_members().find(|member| member.get_id() == choice);
         let member = member.ok_or(CommandRefusal::UnknownTarget(choice))?;
         if let Some(kind) = member.get_terminal_outcome() {
@@ -117,7 +119,7 @@ impl SignerContext {
         if !member.is_open() {
             return Err(CommandRefusal::NotApproved(choice));
         }
-        if self.now > member.get_order().get_start_deadline() {
+        if now > member.get_order().get_start_deadline() {
             return Err(CommandRefusal::Expired(choice));
         }
         let ends_member = |decision: &&GroupOrder| {
@@ -130,9 +132,7 @@ impl SignerContext {
             None => Ok(()),
         }
     }
-}
 
-impl CommandReport {
     /// Checks that the link of `order` describes the orders of this report's group as they were logged. The gate relies on that.
     pub fn check_group_link(&self, order: &CommandOrder) -> Result<(), CommandRefusal> {
         let Some(link) = &order.extensions.group else { return Ok(()) };

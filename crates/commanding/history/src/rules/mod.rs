@@ -183,7 +183,6 @@ impl SignerContext {
             return Err(CommandRefusal::AlreadySigned(report.id));
         }
         self.require_role(Role::Approver)?;
-        self.check_group_approval(report)?;
         self.check_limits(&report.command.order)
     }
 
@@ -307,7 +306,7 @@ impl CommandReport {
                 .find_exceeded_limit(&state.registry)
                 .map_or(CommandRefusal::AuthorRevoked(command), Into::into));
         }
-        Ok(())
+        self.check_group_approvability(now)
     }
 
     /// Returns the first limit because of which one of the signatures does not count.

@@ -60,6 +60,30 @@ fn show_approved_replacement_and_start_as_obstacles() {
 }
 
 #[test]
+fn await_no_approval_that_the_group_of_an_order_excludes() {
+    let mut ledger = Ledger::new();
+    let original = ledger.log_burn(HOME);
+    let [first, second] = [(); 2].map(|()| log_member(&mut ledger, &original, false, &[OPERATOR]));
+    let alternative = log_member(&mut ledger, &original, true, &[OPERATOR]);
+    let selection = draft_selection(&ledger, OPERATOR, &original, false).unwrap().1;
+    ledger.log_order(HOME, &selection, &[OPERATOR]);
+    let list_refusals = |ledger: &Ledger| {
+        [&second, &selection, &alternative].map(|order| {
+            let status = ledger.derive_status(&ledger.create_report(order), ledger.now);
+            let refusal = check_approval(ledger, order).err();
+            assert_eq!(status.awaited, refusal.is_none().then_some(AwaitedEvent::Approval), "{refusal:?}");
+            assert_eq!(status.get_label() == "unapprovable", refusal.is_some());
+            refusal
+        })
+    };
+    assert_eq!(list_refusals(&ledger), [None; 3]);
+    ledger.log_order(OTHER, &first, &[OPERATOR, APPROVER]);
+    assert_eq!(list_refusals(&ledger), [Some("superseded"), Some("superseded"), None]);
+    ledger.log_outcome(&original, OutcomeKind::Executed);
+    assert_eq!(list_refusals(&ledger), [Some("too-late"); 3]);
+}
+
+#[test]
 fn refuse_approval_of_link_that_misstates_its_rival() {
     let mut ledger = Ledger::new();
     let original = ledger.log_burn(HOME);
