@@ -26,7 +26,9 @@ The cost: once a planned pass has begun, a ready command "may have run" even if 
 Alerts use the forecast that it would have had.
 
 For a burn whose approval or root proof may be at an unread center, the bound is one sweep of the plan from the order's creation. Finality needs two,
-which leaves a margin for a silent gateway with another plan.
+which leaves a margin for a silent gateway with another plan. Witness votes take one sweep, so they first had no bound, and once they were the default, every new burn "may have run"
+while a center was down. A whole sweep would be true under the plan, but one unplanned pass could break it. Their bound is half a quorum, which keeps the factor of two: with 31 satellites, a lie needs
+unplanned passes of 11. The forecast beside it assumed one sweep, since a gateway notices an absent endorser only at its next anchor. The client now counts the endorsers that it could not read.
 
 ## What the checker found
 

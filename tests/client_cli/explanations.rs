@@ -230,9 +230,7 @@ fn expect_no_arrival_of_unsent_cancellation_at_unread_center_without_a_wan() {
 fn start_slow_cluster(selectors: &str) -> TestCluster {
     let cluster = TestCluster::create_with_passes(2);
     std::fs::remove_dir_all(cluster.directory.path().join("cluster")).unwrap();
-    get_stdout(cluster.run_orbital(
-        "cluster init --finality two-phase --satellite-count 4 --center-count 2 --plan plan.ionrc --speed 1",
-    ));
+    get_stdout(cluster.run_orbital("cluster init --satellite-count 4 --center-count 2 --plan plan.ionrc --speed 1"));
     get_stdout(cluster.run_orbital(&format!("cluster up --only {selectors}")));
     cluster
 }
@@ -241,10 +239,28 @@ fn start_slow_cluster(selectors: &str) -> TestCluster {
 fn forecast_unapproved_burn_and_deny_its_run_while_no_root_block_can_be_final() {
     let cluster = start_slow_cluster("validator-1001,gateway");
     let status = cluster.run_json("command issue --satellite 3 --apid 0x100 --data 01");
-    assert_eq!(status["unread_centers"], serde_json::json!([1002]));
+    let approved = cluster.run_json(&format!("command approve {} --as operator-2", status["id"].as_str().unwrap()));
     assert_explanation(&status, "approval", "It needs an approval");
-    assert_eq!(status["explanation"]["is_run_unknown"], false, "{status:#}");
-    assert_eq!(status["explanation"]["forecast_state"], "available", "{status:#}");
+    assert_explanation(&approved, "root-finality", "is sent once it is root-final");
+    for status in [status, approved] {
+        assert_eq!(status["unread_centers"], serde_json::json!([1002]));
+        assert_eq!(status["explanation"]["is_run_unknown"], false, "{status:#}");
+        assert_eq!(status["explanation"]["forecast_state"], "available", "{status:#}");
+        assert_two_sweeps(&status);
+    }
+}
+
+/// One sweep of a slow cluster ends within 40 minutes, and two cannot end earlier.
+#[track_caller]
+fn assert_two_sweeps(status: &Value) {
+    assert!(status["forecast"]["root_final"]["expected_ms"].as_u64().unwrap() >= 2_400_000, "{status:#}");
+}
+
+#[test]
+fn forecast_two_sweeps_for_draft_while_an_endorsing_center_is_down() {
+    let cluster = start_slow_cluster("validator-1001,gateway-1001");
+    let draft = cluster.run_json("command issue --satellite 3 --apid 0x100 --data 01 --dry-run");
+    assert_two_sweeps(&draft);
 }
 
 #[test]

@@ -264,13 +264,20 @@ impl Client {
             let (evidence, status) = statuses.remove(&report.id).expect("each report has a status");
             ForecastSubject { evidence, status: Some(status), ..ForecastSubject::from_report(report, now) }
         }));
+        let has_draft = other_subjects.iter().any(|subject| subject.stage == CommandStage::AwaitingApproval);
+        let absent_count =
+            self.count_absent_endorsers(registry, &reports, has_draft.then_some(&gateways.link_reports)).await;
         subjects.extend(other_subjects);
         let is_draft_voided = |subject: &ForecastSubject| {
             subject.status.is_none() && gateways.is_voided_by_pending_rejoin(&subject.order, &head.state)
         };
         let mut pending =
             Vec::from_iter(subjects.iter().filter(|subject| subject.is_simulated() && !is_draft_voided(subject)));
-        let votes = self.collect_votes(&pending, registry, &gateways.link_reports, &stopped_centers).await;
+        let mut votes = self.collect_votes(&pending, registry, &gateways.link_reports, &stopped_centers).await;
+        // A gateway notices an absent endorser only at its center's next anchor.
+        for progress in votes.values_mut().filter(|progress| progress.height.is_none() && !progress.is_final) {
+            progress.has_witness_votes &= registry.can_witness_without(absent_count);
+        }
         pending.retain(|subject| {
             let is_known = votes.contains_key(&subject.get_vote_key(registry))
                 && subject.order.predecessor.is_none_or(|id| !unknown_ids.contains(&id));
@@ -367,7 +374,28 @@ impl Client {
         let is_unread = |report: &&&CommandReport| {
             report.stage == CommandStage::AwaitingRoot && report.unread_centers.contains(&report.location.log.center)
         };
-        let logs = BTreeSet::from_iter(reports.iter().filter(is_unread).map(|report| report.location.log));
+        self.probe_centers(reports.iter().filter(is_unread).map(|report| report.location.log).collect()).await
+    }
+
+    /// Counts the endorsing centers that a lookup in `reports` has not read. A draft has no lookup, so for one the centers whose
+    /// gateways are silent in `draft_link_reports` are probed.
+    async fn count_absent_endorsers(
+        &self,
+        registry: &Registry,
+        reports: &[&CommandReport],
+        draft_link_reports: Option<&orbital_forecast::LinkReports>,
+    ) -> usize {
+        let is_unread = |log: &LogId| {
+            reports.iter().any(|report| !report.is_terminal && report.unread_centers.contains(&log.center))
+        };
+        let logs = registry.get_endorsers().members.iter().map(|member| member.log);
+        let (unread_logs, mut other_logs): (BTreeSet<_>, BTreeSet<_>) = logs.partition(is_unread);
+        other_logs.retain(|log| draft_link_reports.is_some_and(|links| links.get(&log.center) == Some(&None)));
+        unread_logs.len() + self.probe_centers(other_logs).await.len()
+    }
+
+    /// Lists the centers of `logs` that lack a quorum of validators.
+    async fn probe_centers(&self, logs: BTreeSet<LogId>) -> Vec<NodeId> {
         let probe_center = |log: LogId| async move {
             let answer =
                 self.limit_time(QUORUM_PROBE_TIMEOUT, self.find_submission(log, PrincipalId::LEDGER, None)).await;

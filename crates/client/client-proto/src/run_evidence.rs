@@ -120,7 +120,7 @@ impl GatewayView<'_> {
             state.registry.centers.keys().copied(),
             true,
         );
-        let mut sweep_ends = BTreeMap::new();
+        let mut finality_bounds = BTreeMap::new();
         let mut results = BTreeMap::<_, (_, CommandStatus)>::new();
         for report in reports {
             let order = &report.command.order;
@@ -136,9 +136,9 @@ impl GatewayView<'_> {
             };
             if !report.was_deliverable() && !report.unread_centers.is_empty() {
                 let created_at = report.get_creation_time();
-                evidence.earliest_root_final = *sweep_ends
+                evidence.earliest_root_final = *finality_bounds
                     .entry(created_at)
-                    .or_insert_with(|| compute_sweep_end(&topology, &state.registry, created_at));
+                    .or_insert_with(|| compute_finality_bound(&topology, &state.registry, created_at));
             }
             // A silent gateway can have another plan, and uses every contact that occurs.
             let next_change_time = change_times.get(&order.satellite).copied().unwrap_or(MissionTime::MAX);
@@ -262,14 +262,15 @@ impl GatewayView<'_> {
     }
 }
 
-/// Returns a lower bound on the root finality of an order from `created_at`: when a quorum of satellites can have
-/// received it from any center. Finality takes a second sweep, which is the margin for passes that the plan lacks.
-/// Witness votes leave no such margin.
-fn compute_sweep_end(topology: &Topology, registry: &Registry, created_at: MissionTime) -> MissionTime {
+/// Returns a lower bound on the root finality of an order from `created_at`: when the plan completes half of the receptions
+/// that its finality takes, from any center. The other half is the margin for passes that the plan lacks.
+fn compute_finality_bound(topology: &Topology, registry: &Registry, created_at: MissionTime) -> MissionTime {
     let committee = &registry.committee;
-    let origin = registry.centers.keys().next().filter(|_| !committee.has_witness_votes());
-    let end = origin.and_then(|center| topology.compute_reach_time(*center, created_at, committee.get_quorum_size()));
-    end.unwrap_or_default()
+    let quorum_size = committee.get_quorum_size();
+    // Witness votes take one sweep of a quorum, and two phases take two.
+    let satellite_count = if committee.has_witness_votes() { quorum_size.div_ceil(2) } else { quorum_size };
+    let origin = registry.centers.keys().next();
+    origin.and_then(|center| topology.compute_reach_time(*center, created_at, satellite_count)).unwrap_or_default()
 }
 
 /// Returns whether the command can be sent, and no entry shows that it was.
