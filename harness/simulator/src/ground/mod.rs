@@ -302,8 +302,10 @@ impl Ground {
         self.apply_conditions(context)
     }
 
-    pub fn is_center_destroyed(&self, center: NodeId) -> bool {
-        self.list_validators(self.get_current_log(center)).all(|validator| validator.is_destroyed)
+    /// Returns false for a destroyed center, and for one that governance adds but the scenario does not start.
+    pub fn has_validators(&self, center: NodeId) -> bool {
+        self.client_heads.contains_key(&center)
+            && self.list_validators(self.get_current_log(center)).any(|validator| !validator.is_destroyed)
     }
 
     /// Cuts a validator of the center's current epoch off from everything but clients.

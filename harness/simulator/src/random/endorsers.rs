@@ -91,7 +91,7 @@ impl RandomRun {
         for center in self.scenario.fleet.get_centers().filter(|center| self.scenario.is_node_honest(*center)) {
             for endorser in simulation.list_absent_endorsers(center) {
                 ensure!(
-                    simulation.ground.is_center_destroyed(endorser),
+                    !simulation.ground.has_validators(endorser),
                     "gateway {center} lacks the shares of center {endorser} after the last fault"
                 );
             }
