@@ -103,26 +103,6 @@ under a lock on which runtime threads waited, and now does so on a blocking thre
 Neither change was timed by itself, because the machine's load varied more than tenfold between runs. The benchmark now has two
 centers: with six, the validators' copies of other centers' control entries filled more than 8 GB.
 
-## The proof file, version 1
-
-A satellite numbers, hash-links and signs its outcomes, and signs the length of that chain in its passes. The file holds
-the last such statement before the period, the first after it and every link between them. It also holds the link with the copy
-that the satellite admitted, the entry that logged that copy, and the governance operations. Every entry is root-final and has an inclusion proof.
-An operation whose entry is orphaned needs none, since the head's registry confirms it.
-
-| Field | Check |
-|---|---|
-| `format`, `format_version`, `genesis_hash` | `orbital-command-history`, 1, and the hash of the verifier's genesis |
-| `head_hex` | An encoded root head with its state and committee changes, which verifies from genesis |
-| `root_records` | Each is a log's anchor under a final head, as in an entry's proof, and is used |
-| `entries` | `entry_hex` is the leaf at `index` of that anchor, by `inclusion_hex`. They are in order, and each is needed |
-| `unanchored_operations` | Optional: applied operations whose entries are not root-final, each needed to reach the head's registry. `logged_at_ms` is the author's claim. It is at most that of any later operation, and 0 for a change of the committee, so it can shift only when a signer's key reads as removed |
-| `summary` | Equals the one derived from the entries: `satellite`, `from_ms`, `to_ms`, `is_complete`, `gaps`, `commands`, `content_hash` |
-
-A statement is before or after the period only if the satellite's clock and the time of its entry agree on that; the chain's
-first link needs only the former. A center cannot move an outcome out of the period by logging it with an earlier time.
-A statement that was logged after its key was replaced counts only if the hash chain connects it to one under a valid key.
-
 ## Bounds
 
 A validator finds a command's entries in an index that evicts nothing. Repeated entries

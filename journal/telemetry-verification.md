@@ -37,14 +37,3 @@ it names 9,529 reordered and 999 added ones: both centers then fit the same part
 ## Open
 
 A gate's `entries-requeued` event follows its copies, so nothing in the log marks where they start, and they read as reordered. A marker before them, as `relog` has, would fix that.
-
-## The proof file
-
-The file is the line `orbital-telemetry-proof`, the version byte 1, and frames of a 4-byte little-endian length and a borsh value. An empty frame ends it.
-
-| Frame | Content | Check |
-|---|---|---|
-| header | genesis hash, satellite, period, root head with its state | The head verifies from genesis, and lists the logs |
-| `Start` | a log and its tree before the first leaf | That leaf is at index 0, or before the period |
-| `Leaves` | consecutive leaves | |
-| `End` | the proof of the next leaf | It is root-final, or ground-final under the head, and its left siblings are the tree so far. It is after the period, or at least the head's last anchored entry |

@@ -32,11 +32,3 @@ older `der` and `cms` crates. The token is therefore walked with `der`, and `rus
 ## The report
 
 A reader believes the report and not the JSON, so an edited report must fail. `verify` derives it again and compares. That fixes its text for good, hence the version in its first line.
-
-## The timestamps file
-
-| Field | Check |
-|---|---|
-| `heads[].token_hex` | Its digest is the block hash of `header`. Its certificate is for timestamping, leads to the CA and was valid at the token's time. The proven time includes the stated accuracy |
-| `heads[].records` | Each is a log's anchor, included under that header |
-| `links` | The anchor of `head` and the proof's `tree` are equal, or `prefix` shows that one extends the other |
