@@ -162,6 +162,13 @@ class Client:
         """Return the server's unproven view of the fleet."""
         return self._transport.send_request("GET", "v1/overview")
 
+    def list_installed_images(self) -> Json:
+        """Return the server's unproven list of the image that each satellite has loaded last, in "items".
+
+        An unknown image is None. The list may be outdated unless "is_complete".
+        """
+        return self._transport.send_request("GET", "v1/images")
+
     def submit_entries(self, entries: list[Entry]) -> VerifiedEntry:
         """Log the entries at consecutive indexes, exactly once, and return the last one."""
         return self._submitter.submit_entries("entries", entries)

@@ -94,6 +94,9 @@ fn execute_campaign_after_one_approval_unless_a_part_is_cancelled() {
     assert_eq!(cluster.run_json(&format!("campaign cancel {cancelled_id}"))["requested_count"], 12);
     let executed = cluster.run_json(&format!("campaign approve {id} --as operator-2 --wait"));
     assert_eq!(executed["stage_counts"], json!({"executed": 13}));
+    let digest = orbital_protocol::Hash::compute(&[7; 20_000]);
+    let expected = ["satellite 1    unknown", &format!("satellite 2    {digest}  executed at")];
+    assert_contains_all(&get_stdout(cluster.run_client("command images")), &expected);
     let list = cluster.run_json("campaign list");
     assert_eq!((&list[0]["id"], &list[1]["id"]), (&json!(id), &json!(cancelled_id)));
     assert!(list[1]["stage_counts"]["executed"].is_null());

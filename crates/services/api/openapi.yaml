@@ -468,6 +468,17 @@ paths:
             application/json:
               schema: { type: object, required: [items] }
         default: { $ref: "#/components/responses/Error" }
+  /v1/images:
+    get:
+      operationId: listInstalledImages
+      summary: The image that each satellite has loaded last, by its signed outcomes.
+      responses:
+        "200":
+          description: Each satellite with its image, which is null if unknown_cause is no-load, uncertain-load or lost-disk. last_load is its last success, and uncertain_load one that may have started since. Both have command, image, outcome and time_ms.
+          content:
+            application/json:
+              schema: { type: object, required: [items, is_complete, unread_logs] }
+        default: { $ref: "#/components/responses/Error" }
   /v1/campaigns:
     get:
       operationId: listCampaigns

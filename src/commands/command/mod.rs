@@ -5,6 +5,7 @@ mod clocks;
 mod countersign;
 mod dictionary;
 mod history;
+mod images;
 mod issue;
 mod report;
 mod request;
@@ -80,6 +81,8 @@ enum Action {
     },
     /// Show how far each satellite's clock was ahead of each gateway's in their last two-way pass.
     Clocks,
+    /// List the image that each satellite has loaded last, by its signed outcomes.
+    Images,
     /// List the commands of the fleet's dictionary, with their arguments, units and valid ranges.
     Dictionary {
         /// List only the commands whose names contain this text.
@@ -115,6 +118,7 @@ pub fn run_command(Arguments { action, client }: Arguments) -> anyhow::Result<()
         Action::Upload { .. }
         | Action::Attachments { .. }
         | Action::Clocks
+        | Action::Images
         | Action::Dictionary { .. }
         | Action::Status(_)
         | Action::History(_) => CenterSelection::Fixed,
@@ -135,6 +139,7 @@ pub fn run_command(Arguments { action, client }: Arguments) -> anyhow::Result<()
             attachments::save_attachments(session, id, &output_directory).await
         }
         Action::Clocks => clocks::print_clock_offsets(session).await,
+        Action::Images => images::print_installed_images(session).await,
         Action::Dictionary { pattern } => dictionary::print_dictionary(session, &pattern.unwrap_or_default()).await,
         Action::Status(arguments) => report_command(session, arguments).await,
         Action::History(arguments) => history::print_history(session, client.get_selected_center()?, arguments).await,

@@ -56,6 +56,31 @@ impl TestCluster {
 
     /// Logs `campaign_count` campaigns, and an `executed` outcome of each command under the keys of its satellite and of the
     /// gateway, which must not be running. Returns the identifiers of the campaigns.
+    fn create_gateway_client(&self) -> Client {
+        let profile = ClientProfile {
+            key: self.get_path("gateway-1001/secret.key"),
+            data_directory: self.directory.path().join("gateway-client"),
+            ..self.read_profile()
+        };
+        Client::from_profile(&profile).unwrap()
+    }
+
+    /// Logs a load of `image` on satellite 2, and its success.
+    fn log_executed_load(&self, image: BlobId) {
+        let keys = read_secret_keys(&self.get_path("satellite-2/secret.key")).unwrap();
+        let (satellite, time) = (NodeId(2), self.read_profile().read_clock().unwrap().get_time());
+        self.run_operator(async |client| {
+            let options =
+                OrderOptions { not_before: time, not_after: time.add_ms(HOUR_MS), execute_at: None, predecessor: None };
+            let order = client.create_order(satellite, CommandAction::SoftwareLoad { image }, options);
+            let outcome =
+                Outcome { command: order.compute_id(), center: CENTER, satellite, kind: OutcomeKind::Executed, time };
+            client.open_submitter(CENTER).log_unsigned_command(order).await.unwrap();
+            let entry = Entry::Outcome(Box::new(outcome.sign(client.get_session().get_context(), &keys)));
+            self.create_gateway_client().open_submitter(CENTER).submit_entries(vec![entry]).await.unwrap();
+        });
+    }
+
     fn log_executed_campaigns(&self, campaign_count: usize) -> Vec<CommandId> {
         self.log_campaigns_with_clock_error(campaign_count, 0)
     }
@@ -66,13 +91,8 @@ impl TestCluster {
         let operator_keys = read_keys("clients/operator-1");
         let satellite_keys = [1, 2, 3, 4].map(|number| read_keys(&format!("satellite-{number}")));
         let clock = self.read_profile().read_clock().unwrap();
-        let gateway_profile = ClientProfile {
-            key: self.get_path("gateway-1001/secret.key"),
-            data_directory: self.directory.path().join("gateway-client"),
-            ..self.read_profile()
-        };
         self.run_operator(async |client| {
-            let gateway = Client::from_profile(&gateway_profile).unwrap();
+            let gateway = self.create_gateway_client();
             let submitters = [client.open_submitter(CENTER), gateway.open_submitter(CENTER)];
             let context = client.get_session().get_context();
             let mut ids = Vec::new();

@@ -85,6 +85,8 @@ fn list_archived_commands_through_a_late_entry_a_restart_and_damage() {
     let cluster = TestCluster::create_long_lived();
     get_stdout(cluster.run_orbital("cluster up --only validator"));
     let open_burn = cluster.approve_new_command("--satellite 3 --apid 0x100 --data 01 --not-before +4000h");
+    let image = BlobId::from_bytes(b"image").unwrap();
+    cluster.log_executed_load(image);
     let campaign_ids = Vec::from_iter(cluster.log_executed_campaigns(30).iter().map(ToString::to_string));
     cluster.restart_processes(ALL_NODES);
     cluster.wait_until_old(0);
@@ -111,6 +113,7 @@ fn list_archived_commands_through_a_late_entry_a_restart_and_damage() {
     drop(server);
 
     let server = start_server();
+    assert_eq!(server.fetch_page("/v1/images")["items"][1]["image"], serde_json::json!(image));
     let is_selected = |report: &&Value| report["command"]["order"]["satellite"] == 2;
     let selected_ids = list_ids(&history.as_array().unwrap().iter().filter(is_selected).cloned().collect());
     assert_eq!(server.list_all_ids("center=1001&satellite=2&stage=executed&order=ascending&limit=70"), selected_ids);

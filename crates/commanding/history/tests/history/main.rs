@@ -2,6 +2,7 @@
 
 mod conflicts;
 mod groups;
+mod images;
 mod ledger;
 mod mutations;
 mod outcomes;

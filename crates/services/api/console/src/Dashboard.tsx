@@ -4,6 +4,7 @@ import { CampaignList } from "./commands/Campaigns";
 import { CommandAlerts } from "./commands/CommandAlerts";
 import { CommandDialog } from "./commands/CommandDialog";
 import { CommandList } from "./commands/CommandList";
+import { InstalledImages } from "./commands/InstalledImages";
 import { OutageAlerts, QuorumStatus, StationTable } from "./fleet/health";
 import { PassChart } from "./fleet/PassChart";
 import { PlannerAlerts, PlannerStatus, PlannerTables } from "./fleet/planner";
@@ -63,6 +64,7 @@ export function Dashboard(): VNode {
         <Panel id="satellites" title="Satellites" {...source}>
           <SatelliteTable />
         </Panel>
+        <InstalledImages />
         <PassChart />
       </main>
       <FailureContext.Provider value={(description) => setFailures((earlier) => [...earlier, description])}>

@@ -3,7 +3,7 @@
 use super::{ARCHIVE_VERSION, ArchivedCommands, CommandCategory, CommandSummary, Counts};
 use crate::{blocking::run_blocking, command_alerts::is_watched, state::ServerState};
 use orbital_client::{Client, CommandFollower, CommandReport, FollowerCheckpoint, StatusEvidence};
-use orbital_history::{CommandCatalog, FleetKeys};
+use orbital_history::{CommandCatalog, FleetKeys, SoftwareLoad};
 use orbital_index::Index;
 use orbital_protocol::MissionTime;
 use std::{path::Path, sync::Arc, time::Duration};
@@ -100,6 +100,9 @@ fn write_batch(state: &ServerState, catalog: &mut CommandCatalog, keys: FleetKey
         summary.category.is_run_unknown =
             report.derive_status(&head.state, &StatusEvidence::default(), now).is_run_unknown;
         archive.add_command(catalog, *id, summary);
+        if let Some(load) = SoftwareLoad::from_report(report, &head.state, &[], now) {
+            archive.add_load(load);
+        }
         true
     });
     catalog.remove_archived_commands(keys, &ids);

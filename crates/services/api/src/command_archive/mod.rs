@@ -11,7 +11,7 @@ pub(crate) use selection::{CommandQuery, Matches};
 pub(crate) use summary::{CommandCategory, CommandSummary, SortKey};
 
 use crate::error::{ApiError, ApiResult};
-use orbital_history::{CampaignSummary, CommandArchive, CommandCatalog, LoggedEntry};
+use orbital_history::{CampaignSummary, CommandArchive, CommandCatalog, LoggedEntry, SoftwareLoad};
 use orbital_index::{Index, IndexTable};
 use orbital_protocol::*;
 use parking_lot::Mutex;
@@ -19,7 +19,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::{collections::HashMap, io};
 
 /// An archive of another version is rebuilt. Raise it with each change to a table or to a type in the checkpoint.
-const ARCHIVE_VERSION: u32 = 1;
+const ARCHIVE_VERSION: u32 = 2;
 
 #[derive(Default)]
 struct Counts {
@@ -49,6 +49,8 @@ pub(crate) struct ArchivedCommands {
     campaign_keys: IndexTable<Vec<u8>>,
     /// Summaries as JSON, by time of issue and identifier.
     campaigns: IndexTable<Vec<u8>>,
+    /// By satellite, from its last successful load on.
+    loads: IndexTable<Vec<SoftwareLoad>>,
 }
 
 fn create_list_prefix(center: Option<NodeId>, is_success: bool) -> Vec<u8> {
@@ -73,6 +75,7 @@ impl ArchivedCommands {
             memberships: index.get_table(7),
             campaign_keys: index.get_table(8),
             campaigns: index.get_table(9),
+            loads: index.get_table(10),
             index,
         }
     }
@@ -129,6 +132,19 @@ impl ArchivedCommands {
         }
         self.list_summary_keys(&summary).into_iter().for_each(|(table, key)| table.insert_value(&key, &summary));
         *self.counts.lock().commands.entry(summary.category).or_default() += 1;
+    }
+
+    fn add_load(&self, load: SoftwareLoad) {
+        let key = load.satellite.0.to_be_bytes();
+        let mut loads = self.loads.read_value(&key).ok().flatten().unwrap_or_default();
+        loads.retain(|other| other.command != load.command);
+        loads.push(load);
+        SoftwareLoad::remove_superseded(&mut loads);
+        self.loads.insert_value(&key, &loads);
+    }
+
+    pub fn list_loads(&self) -> io::Result<Vec<SoftwareLoad>> {
+        itertools::Itertools::flatten_ok(self.loads.read_prefix(&[])).collect()
     }
 
     fn add_campaign(&self, campaign: &CampaignSummary, members: impl Iterator<Item = CommandId>) {

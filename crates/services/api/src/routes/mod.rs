@@ -13,6 +13,7 @@ mod entries;
 mod events;
 pub(crate) mod expediting;
 mod fleet;
+mod images;
 mod review;
 mod search;
 mod session;
@@ -132,6 +133,7 @@ pub(crate) fn create_router(state: Arc<ServerState>) -> Router {
         .route("/v1/centers/{center}/commands/{id}/approvals", post(commands::approve_command))
         .route("/v1/centers/{center}/commands/{id}/countersignatures", post(commands::countersign_command))
         .route("/v1/centers/{center}/commands/{id}/cancellations", post(commands::cancel_command))
+        .route("/v1/images", get(images::list_installed_images))
         .route("/v1/campaigns", get(campaigns::list_campaigns))
         .route("/v1/campaigns/{id}", get(campaigns::get_campaign))
         .route("/v1/centers/{center}/campaigns/{id}/approvals", post(campaigns::approve_campaign))
