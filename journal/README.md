@@ -195,7 +195,7 @@ Each entry says who found the bug, its cause, the fix, the test and the cost. Th
 - [A cancellation hid a run that the flight software remembered](bug-cancellation-hides-remembered-run.md)
 - [A cancellation was void once its epoch had ended](bug-cancellation-of-ended-epoch.md)
 - [A cancelled campaign delays a later burn on a crosslink](bug-cancelled-campaign-delays-later-burn.md)
-- [A cancelled command has no outcome while its target meets only a carrier](bug-cancelled-command-lacks-outcome-through-carrier.md)
+- [A cancelled command had no outcome while its target met only a carrier](bug-cancelled-command-lacks-outcome-through-carrier.md)
 - [Cancelling a dead satellite's backlog blocked commands for healthy ones](bug-cancelled-commands-fill-share.md)
 - [A cancelled command that only a carrier could deliver never ended](bug-carrier-lacks-request-for-cancelled-command.md)
 - [A carrier started a cancelled successor, or never got its predecessor](bug-carrier-starts-cancelled-successor.md)

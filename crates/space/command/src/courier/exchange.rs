@@ -92,12 +92,15 @@ impl Courier {
             StoreId::for_all_keys(satellite).into_iter().filter(|_| satellite == peer || !self.is_retired_peer(peer));
         for (id, store) in ids.filter_map(|id| Some((id, self.outcomes.reports.get(&id)?))) {
             let is_own = id.satellite == self.config.node;
-            let window = peer.is_satellite().then(|| store.compute_window(now, &self.list_evidence_requests(id)));
+            let pinned_keys = self.list_evidence_requests(id);
+            let window = peer.is_satellite().then(|| store.compute_window(now, &pinned_keys));
             let serves_request = is_flooding || store.has_overdue_request(now);
             let requested_keys = BTreeSet::from_iter(store.list_requested_keys(now).take_while(|_| serves_request));
             for held in store.get_reports().values().filter(|held| !known.contains(&held.key.tag)) {
                 let lifetime_ms = held.forward_until.get_ms_since(now);
                 let (is_offered, lifetime_ms) = match &window {
+                    // This node lists a pinned link, so no peer renews its lifetime.
+                    None if pinned_keys.contains(&held.key) => (true, lifetime_ms),
                     None => (held.is_circulating(now) || (is_own && !held.listed_by.contains(&peer)), lifetime_ms),
                     Some(window) if !window.contains(&held.key) => continue,
                     Some(_) if requested_keys.contains(&held.key) || (is_flooding && self.is_flooded(held)) => {

@@ -211,3 +211,18 @@ fn carry_the_request_for_a_cancelled_command_behind_any_number_of_later_links() 
         );
     }
 }
+
+#[test]
+fn offer_the_request_for_a_cancelled_command_to_gateways_after_its_forwarding_period() {
+    let mut ledger = create_ledger();
+    let burn = ledger.finalize_order(&create_burn(1));
+    let order = log_cancellation(&mut ledger, &create_burn(1), APPROVER);
+    let mut carrier = create_filled_courier(&ledger, CARRIER, &[&order]);
+    report_acceptances(&ledger, &mut carrier, create_current_boot(), &[&order]);
+    let mut gateway = create_filled_courier(&ledger, GATEWAY, &[&burn, &order]);
+    let now = from_hours(49);
+    for message in run_pass(&mut carrier, now, GATEWAY) {
+        gateway.handle_message(now, CARRIER, message, true);
+    }
+    assert_eq!(list_sent_indexes(&run_pass(&mut gateway, now, TARGET)).concat(), [order.index, burn.index]);
+}

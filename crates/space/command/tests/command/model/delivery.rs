@@ -380,15 +380,11 @@ fn deliver_cancelled_command_through_a_carrier_that_lost_the_request() {
 #[test]
 #[ignore = "takes minutes"]
 fn end_every_command_through_a_carrier_in_many_seeds() {
-    check_delivery(FleetFormat::V4, 4000..UNREPORTED_SEED, CARRIED_SESSIONS);
-    check_delivery(FleetFormat::V4, UNREPORTED_SEED + 1..7000, CARRIED_SESSIONS);
+    check_delivery(FleetFormat::V4, 4000..7000, CARRIED_SESSIONS);
 }
 
-const UNREPORTED_SEED: u64 = 6879;
-
-/// An open bug: `journal/bug-cancelled-command-lacks-outcome-through-carrier.md`.
+/// In seed 6879, no gateway has the request when its forwarding period on the carrier ends.
 #[test]
-#[should_panic(expected = "has not ended")]
 fn end_cancelled_command_whose_target_meets_only_a_carrier() {
-    check_delivery(FleetFormat::V4, UNREPORTED_SEED..UNREPORTED_SEED + 1, CARRIED_SESSIONS);
+    check_delivery(FleetFormat::V4, 6860..6900, CARRIED_SESSIONS);
 }
