@@ -29,6 +29,8 @@ Distrusting every old record would end each group at its first rollback. Every s
 ## Costs
 
 - A replacement or selection is no cancellation, so the barrier does not cover it. A burn that is overdue after an outage can start on the briefing of the pass that also carries its replacement.
+  That is no fault: the replacement arrives after the burn was due, and without the outage the burn would have run earlier. Waiting for a proof and a bundle could also outlast a tolerance of 60 s, and leave no burn.
+  `run_overdue_original_unless_replacement_precedes_the_briefing` pins both orders of arrival.
 - [A selection waits for one contact](../docs/performance.md#selections). The planner service books it like a cancellation, which that figure omits.
 
 ## Tests

@@ -62,6 +62,33 @@ fn run_original_if_replacement_is_late_or_not_ready() {
     }
 }
 
+/// The original waits for a briefing, and for no command that follows that in the pass.
+#[test]
+fn run_overdue_original_unless_replacement_precedes_the_briefing() {
+    let original = create_timed_burn(1, from_hours(3), Some(from_hours(1).0));
+    // The first replacement is overdue too.
+    for replacement_hour in [3, 5] {
+        let mut replacement = create_member(2, replacement_hour, &[&original], false);
+        replacement.extensions.tolerance_ms = original.extensions.tolerance_ms;
+        for (precedes_briefing, expected) in [(true, [Replaced, Executed]), (false, [Executed, Preempted])] {
+            let mut satellite = TestSatellite::new();
+            satellite.uplink_order(&original);
+            let bundle = satellite.ledger.finalize_order(&replacement);
+            satellite.run_gate_until(from_minutes(170));
+            satellite.restart_gate_at(from_minutes(190));
+            if precedes_briefing {
+                satellite.uplink_bundle(&bundle).unwrap();
+            }
+            assert_eq!(satellite.executed, []);
+            satellite.open_ground_pass();
+            satellite.uplink_bundle(&bundle).unwrap();
+            satellite.run_gate_until(from_hours(6));
+            let outcomes = [&original, &replacement].map(|order| satellite.list_outcomes(order.compute_id()).pop());
+            assert_eq!(outcomes, expected.map(Some), "{replacement_hour}, {precedes_briefing}");
+        }
+    }
+}
+
 #[test]
 fn ignore_replacement_and_selection_of_one_signer() {
     let mut satellite = TestSatellite::new();
