@@ -85,7 +85,7 @@ pub struct SatelliteNode {
 struct InputRevision {
     courier_revision: u64,
     head_position: (u32, u64),
-    witnessed_state_hash: Option<Hash>,
+    witnessed_block: BlockId,
     is_suspended: bool,
     is_rejoining_with_chain: bool,
     has_returned_outcomes: bool,
@@ -166,7 +166,7 @@ impl SatelliteNode {
         let revision = InputRevision {
             courier_revision: courier.get_revision(),
             head_position: replica.get_snapshot().head.header.get_position(),
-            witnessed_state_hash: replica.get_witnessed_block().map(|block| block.head.header.state.state_hash),
+            witnessed_block: replica.get_certified(Phase::Witness),
             is_suspended: !matches!(
                 replica.get_voting_status(),
                 VotingStatus::Candidate | VotingStatus::Starting | VotingStatus::Voting
@@ -233,6 +233,7 @@ fn provide_gate_inputs<T>(
         key_history: courier.get_key_history(),
         head_position: revision.head_position,
         witnessed_state: relay.get_replica().get_witnessed_block().map_or(root, |block| &block.state),
+        witnessed_block: revision.witnessed_block,
         is_suspended: revision.is_suspended,
         is_rejoining_with_chain: revision.is_rejoining_with_chain,
         has_returned_outcomes: revision.has_returned_outcomes,

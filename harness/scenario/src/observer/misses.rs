@@ -142,11 +142,7 @@ impl Observer {
                 let offset_ms = state.get_clock_offset_ms(center).max(state.get_clock_offset_ms(pass.center));
                 pass.end.0.saturating_add_signed(offset_ms) > order.not_after.0
             };
-            // The gate needs the witnessed block, which validators cannot give to a gateway.
-            let may_lack_block = kind != CommandKind::Routine
-                && self.get_command_entry(index).is_some_and(|entry| self.lacks_anchor(pass.center, entry, pass.start));
-            !may_lack_block
-                && !self.list_conditions(pass.start, pass.end).iter().any(is_expired)
+            !self.list_conditions(pass.start, pass.end).iter().any(is_expired)
                 && self.find_registry(pass.end).is_none_or(|registry| registry.has_satellite(satellite))
         });
         // The root's ruling on a fork voids the receipts of its epoch, at each node that has learned of it.

@@ -58,8 +58,6 @@ pub struct Observer {
     starts: BTreeSet<(NodeId, MissionTime)>,
     /// The periods in which no gateway reaches the validators that give a center's receipts.
     gateway_partitions: Vec<(NodeId, std::ops::RangeInclusive<MissionTime>)>,
-    /// By gateway and log, each change of the root-final size that the gateway can prove to a satellite.
-    gateway_anchors: BTreeMap<(NodeId, LogId), Vec<(MissionTime, u64)>>,
     /// When each node first held a root state in which an epoch had ended.
     known_epoch_ends: BTreeMap<NodeId, BTreeMap<LogId, MissionTime>>,
     membership: membership::MembershipRecords,
@@ -97,7 +95,6 @@ impl Observer {
             final_logs: FinalLogs::default(),
             starts: BTreeSet::new(),
             gateway_partitions: Vec::new(),
-            gateway_anchors: BTreeMap::new(),
             known_epoch_ends: BTreeMap::new(),
             membership: Default::default(),
             disk_losses: Vec::new(),

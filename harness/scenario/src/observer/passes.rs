@@ -1,7 +1,7 @@
 //! What the contact plan and the faults allowed a satellite to send and to learn.
 
+use super::Observer;
 use super::timelines::ContactIndex;
-use super::{EntryKey, Observer};
 use crate::{Conditions, VALIDATOR_COUNT};
 use orbital_contact_plan::Contact;
 use orbital_protocol::{LogId, MissionTime, NodeId, RootState, ValidatorId, compute_quorum_size};
@@ -35,14 +35,6 @@ impl Observer {
         self.gateway_partitions.push((center, start..=end));
     }
 
-    /// Records the size of `log` in the newest final or witnessed block that `gateway` holds.
-    pub fn observe_gateway_anchor(&mut self, now: MissionTime, gateway: NodeId, log: LogId, size: u64) {
-        let sizes = self.gateway_anchors.entry((gateway, log)).or_default();
-        if sizes.last().is_none_or(|(_, last_size)| *last_size != size) {
-            sizes.push((now, size));
-        }
-    }
-
     /// Records the epochs that have ended and the satellites that are retired in `state`, which an honest `node` holds as
     /// final or witnessed.
     pub fn observe_root_state(&mut self, now: MissionTime, node: NodeId, state: &RootState) {
@@ -56,12 +48,6 @@ impl Observer {
     /// Tests whether `node` had learned of the end of `log` by `time`, or its root states are not observed.
     pub(super) fn may_know_epoch_end(&self, node: NodeId, log: LogId, time: MissionTime) -> bool {
         self.known_epoch_ends.get(&node).is_none_or(|ends| ends.get(&log).is_some_and(|end| *end <= time))
-    }
-
-    /// Tests whether `gateway` was observed to hold no final or witnessed block that covers `entry` at `time`.
-    pub(super) fn lacks_anchor(&self, gateway: NodeId, entry: EntryKey, time: MissionTime) -> bool {
-        let mut sizes = self.gateway_anchors.get(&(gateway, entry.log)).into_iter().flatten();
-        sizes.rfind(|(start, _)| *start <= time).is_some_and(|(_, size)| *size <= entry.index)
     }
 
     /// Tests whether a partition has kept what `center` logged at `logged_time` from every gateway until `time`.

@@ -137,10 +137,6 @@ impl Space {
             for state in witnessed.map(|block| &block.state).into_iter().chain([&**relay.get_root_state()]) {
                 context.observer.observe_root_state(context.now, id.node, state);
             }
-            for (&log, state) in relay.get_root_state().chain.logs.iter().filter(|_| id.node.is_center()) {
-                let size = witnessed.map_or(0, |block| block.get_anchored_size(log)).max(state.get_size());
-                context.observer.observe_gateway_anchor(context.now, id.node, log, size);
-            }
         }
         if id.node.is_satellite() {
             self.disputes.record_chain(id.node, relay.get_replica());

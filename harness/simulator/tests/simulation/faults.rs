@@ -351,9 +351,8 @@ fn keep_promises_on_fork_seeds_that_have_failed() {
     assert_seeds_pass_in_mode([100_001_947, 100_005_182, 100_002_550, 100_002_564], FinalityMode::Endorsed);
 }
 
-/// The gate needs the block that a final head has abandoned (`journal/bug-abandoned-block-withholds-burn.md`).
+/// A final head abandons the block of the burn's proof (`journal/bug-abandoned-block-withholds-burn.md`).
 #[test]
-#[should_panic(expected = "command 1 is Executed with the logged outcomes {Executed}: it could have started at")]
 fn deliver_root_final_burn_whose_witnessed_block_is_abandoned() {
     assert_seeds_pass_in_mode([100_011_022], FinalityMode::Endorsed);
 }

@@ -58,13 +58,21 @@ impl GateInputs<'_> {
         self.witnessed_state.registry != self.root.registry && !self.is_authorized(self.witnessed_state, bundle)
     }
 
-    /// Returns whether a command with a proof against a witnessed header must not be accepted yet. Only a block that
-    /// covers the command shows every revocation that the root has ordered before it.
+    /// Returns whether a command with a proof against a witnessed header must not be accepted yet. The gate must know
+    /// every revocation that the root has ordered before the command.
     pub(super) fn awaits_root_block(&self, bundle: &CommandBundle) -> bool {
+        let CommandFinality::RootFinal(proof) = &bundle.finality else { return false };
         let log = bundle.get_checkpoint().log;
         let is_covered = bundle.index < self.root.get_log_size(log).max(self.witnessed_state.get_log_size(log));
-        let is_witnessed = matches!(&bundle.finality, CommandFinality::RootFinal(proof) if proof.is_witnessed());
-        is_witnessed && (!is_covered || self.is_revocation_witnessed(bundle))
+        let knows_revocations = is_covered || self.has_reached_block(&proof.head.header);
+        proof.is_witnessed() && (!knows_revocations || self.is_revocation_witnessed(bundle))
+    }
+
+    /// Returns whether `witnessed_block` is the witnessed `header` or a later block. It then descends from every ancestor
+    /// of `header` that can become final, even if a view change has abandoned `header` and disputed its log.
+    fn has_reached_block(&self, header: &BlockHeader) -> bool {
+        let BlockId { committee_epoch, view, height, .. } = self.witnessed_block;
+        (committee_epoch, view, height) >= (header.committee_epoch, header.view, header.height)
     }
 }
 

@@ -75,6 +75,8 @@ pub struct GateInputs<'a> {
     pub head_position: (u32, u64),
     /// The state of the newest witnessed block above that head, or else `root`.
     pub witnessed_state: &'a RootState,
+    /// The block with `witnessed_state`.
+    pub witnessed_block: BlockId,
     /// The satellite is rejoining or lacks its registered key. Only accepted and recovery commands start.
     pub is_suspended: bool,
     /// The satellite is rejoining, and its disk has an outcome chain. Unlike a wiped one, it holds and accepts commands.

@@ -26,7 +26,7 @@ pub struct TestSatellite {
     /// The true time.
     pub now: MissionTime,
     pub clock_offset_ms: i64,
-    pub witnessed_state: Option<RootState>,
+    pub witnessed_block: Option<WitnessedBlock>,
     pub is_suspended: bool,
     pub is_rejoining_with_chain: bool,
     pub has_returned_outcomes: bool,
@@ -69,7 +69,7 @@ impl TestSatellite {
             boot_time: now,
             now,
             clock_offset_ms: 0,
-            witnessed_state: None,
+            witnessed_block: None,
             is_suspended: false,
             is_rejoining_with_chain: false,
             has_returned_outcomes: true,
@@ -202,12 +202,14 @@ impl TestSatellite {
     }
 
     fn call_gate<T>(&mut self, call_method: impl FnOnce(&mut Gate, &GateInputs) -> T) -> T {
+        let witnessed = self.witnessed_block.as_ref();
         let inputs = GateInputs {
             verifier: &self.verifier,
             root: &self.ledger.head.state,
             key_history: &self.ledger.key_history,
             head_position: self.ledger.head.head.header.get_position(),
-            witnessed_state: self.witnessed_state.as_ref().unwrap_or(&self.ledger.head.state),
+            witnessed_state: witnessed.map_or(&self.ledger.head.state, |block| &block.state),
+            witnessed_block: witnessed.map_or(&self.ledger.head.head, |block| &block.head).header.compute_id(),
             is_suspended: self.is_suspended,
             is_rejoining_with_chain: self.is_rejoining_with_chain,
             has_returned_outcomes: self.has_returned_outcomes,

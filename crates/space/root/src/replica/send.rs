@@ -333,16 +333,20 @@ impl Replica {
         )
     }
 
-    /// The certified block's chain precedes the tip's. They differ only around a view change.
+    /// The chains of the witnessed and of the certified block precede the tip's. They differ only around a view change.
+    /// The peer's gate needs the witnessed block for the commands that it proves, even if the new view abandons it.
     fn select_block(&self, peer: &Knowledge, limits: SendLimits) -> Option<Message> {
-        let certified = self.get_certified(Phase::Prepare);
         let is_above_head = |id: &BlockId| id.height > peer.progress.head.height && id.view >= peer.progress.head.view;
         let is_missing = |id: &BlockId| is_above_head(id) && !peer.has_block(id);
-        let certified_node = (!self.tree.is_on_tip_chain(&certified) && peer.progress.certified < certified.into())
-            .then(|| self.tree.list_ancestry(&certified.hash).take_while(|node| is_missing(&node.id)).last())
-            .flatten();
+        let find_branch_node = |phase, peer_position: Position| {
+            let block = self.get_certified(phase);
+            let is_needed = !self.tree.is_on_tip_chain(&block) && peer_position < block.into();
+            is_needed.then(|| self.tree.list_ancestry(&block.hash).take_while(|node| is_missing(&node.id)).last())?
+        };
         let tip_node = || self.tree.get_tip_chain().iter().rev().take_while(|node| is_missing(&node.id)).last();
-        certified_node
+        find_branch_node(Phase::Witness, peer.witnessed)
+            .filter(|node| limits.allows_block(node.id))
+            .or_else(|| find_branch_node(Phase::Prepare, peer.progress.certified))
             .or_else(tip_node)
             .filter(|node| limits.allows_block(node.id))
             .map(|node| Message::Block(Arc::clone(&node.signed)))

@@ -7,7 +7,7 @@ use crate::{ledger::*, satellite::*};
 use orbital_command::courier::{Briefing, CommandList, Tag};
 use orbital_command::{ExecutionRequest, ExecutionResult, Gate, GateConfig, GateInputs, GateState, GateWrite};
 use orbital_protocol::{
-    BootId, CommandBundle, CommandClass, CommandId, CommandOrder, GovernanceAction, GroupLink, GroupMember,
+    BlockId, BootId, CommandBundle, CommandClass, CommandId, CommandOrder, GovernanceAction, GroupLink, GroupMember,
     MissionTime, NodeId, PrincipalId, RootState, RootVerifier,
 };
 use std::collections::{BTreeMap, BTreeSet};
@@ -108,6 +108,7 @@ pub enum BundleName {
 
 /// What all states share.
 pub struct Fixture {
+    head: BlockId,
     root: RootState,
     root_after_revocation: RootState,
     verifier: RootVerifier,
@@ -158,6 +159,7 @@ impl Fixture {
         ledger.apply_governance(GovernanceAction::RevokePrincipal { id: approver });
         Self {
             verifier: ledger.keys.create_verifier(),
+            head: ledger.head.head.header.compute_id(),
             root,
             root_after_revocation: ledger.head.state,
             bundles,
@@ -371,6 +373,7 @@ impl World {
                 root,
                 key_history: &orbital_protocol::PrincipalKeyHistory::default(),
                 witnessed_state: root,
+                witnessed_block: fixture.head,
                 head_position: (0, 0),
                 is_suspended: self.history.is_suspended,
                 is_rejoining_with_chain: self.history.is_rejoining_with_chain,

@@ -40,6 +40,20 @@ fn relay_blocks_votes_and_reports_before_complaints() {
 }
 
 #[test]
+fn relay_a_witnessed_block_that_the_new_view_abandons() {
+    let (mut replica, witnessed) = start_locked("a");
+    deliver_certificate(&mut replica, Phase::Witness, &witnessed);
+    let dispute = build_dispute(2, &["a", "b"]);
+    deliver_blocks(&mut replica, &[&dispute]);
+    assert_eq!(replica.get_tip().id, dispute.get_id());
+
+    let mut peer = FORGE.start_node(NodeId(2), StoredState::Provisioned);
+    list_messages(&replica).into_iter().for_each(|message| deliver(&mut peer, message));
+    assert_eq!(peer.get_certified(Phase::Witness), witnessed.get_id());
+    assert_eq!(peer.get_tip().id, dispute.get_id());
+}
+
+#[test]
 fn extend_the_highest_witness_voted_block_without_claims() {
     let genesis = FORGE.get_genesis_block();
     let voted = build_anchor(&genesis, 1, "a");
