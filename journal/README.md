@@ -380,7 +380,7 @@ Each entry says who found the bug, its cause, the fix, the test and the cost. Th
 
 ### Root and governance
 
-- [A root-final burn waits for the ruling, and can miss](bug-abandoned-block-withholds-burn.md)
+- [A root-final burn waited for the ruling, and could miss](bug-abandoned-block-withholds-burn.md)
 - [The root admits dead candidates and halts](bug-admission-of-dead-candidates.md)
 - [`close-epoch` of a dead center reported its log as unread](bug-close-epoch-leaves-dead-center-unread.md)
 - [An extended draft could restore a revoked key](bug-extended-draft-restores-key.md)

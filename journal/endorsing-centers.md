@@ -81,7 +81,7 @@ An endorser served ranges in 48. Before the root had its new rulings, a general 
 | Check | Result |
 |---|---|
 | 5,300 further fork seeds, with the endorsers in the committee | None left a fork unruled or reverted an entry within the fault model. 8 [halted after a readmission](bug-readmission-halts-root.md#a-committee-change-at-the-base), and 6 failed a check that was wrong or [read an earlier stage](bug-orphaned-approval-reverts-stage.md) |
-| 2,800 more, with the endorsers in the registry | 2,062 reached an undecided tail, and 1,890 a ruling. 2 failed: [a burn whose witnessed block is abandoned waits for the ruling](bug-abandoned-block-withholds-burn.md) |
+| 2,800 more, with the endorsers in the registry | 2,062 reached an undecided tail, and 1,890 a ruling. 2 failed: [a burn whose witnessed block is abandoned waited for the ruling](bug-abandoned-block-withholds-burn.md) |
 | [An independent tester (a model)](endorsement-test.md) | Broke only the claim on waits. The fixes were not tested independently |
 | Real processes: 7 satellites, 2 of them faulty, and an equivocating sequencer | Ruled for the checkpoint that can be root-final |
 

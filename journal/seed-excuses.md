@@ -54,7 +54,6 @@ A second reader found five of the new excuses too wide. The last two rows came f
 | A command for an earlier incarnation. Each start adds one until the satellite can know that its rejoin is final | A nonce on an old disk proves nothing |
 | Most peers report a wrong time; the own clock is wrong and no gateway, or only one against a neighbor, disputes it | The same messages occur when the other side is wrong |
 | A center sends nothing that has expired by its clock | It has no other time, and resumes once the clock is corrected |
-| The gateway lacks the witnessed block | The gate checks that block's registry, and validators hold only its header |
 | A cancellation without authority delays an overdue command until a gateway that holds the command is heard | Only the command shows the authority, and guessing would run cancelled burns |
 | A hold of a command whose ledger time precedes a start from an old disk, because the center's clock was behind | The gate sees the same two times if the operator's clock was ahead, and then the command may have run |
 | A Byzantine center's log, and entries that only its private anchor covers | Nobody else holds them |
