@@ -288,7 +288,7 @@ Each entry says who found the bug, its cause, the fix, the test and the cost. Th
 - [After a rollback, the commands of the losing branch read as never logged](bug-losing-commands-never-logged.md)
 - [Reports counted a lost epoch always, or never](bug-lost-epoch-misjudged.md)
 - [A routine step that had run read "ended before approval"](bug-orphaned-approval-reads-never-run.md)
-- [An orphaned approval returns a burn to `awaiting-approval`](bug-orphaned-approval-reverts-stage.md)
+- [An orphaned approval returned a burn to `awaiting-approval`](bug-orphaned-approval-reverts-stage.md)
 - [An orphaned cancellation read as void](bug-orphaned-cancellation-reads-void.md)
 - [An orphaned governance entry left every history proof incomplete](bug-orphaned-operation-breaks-proofs.md)
 - [Another center's outage cleared the alert of a burn](bug-outage-clears-alert-of-unlikely-burn.md)

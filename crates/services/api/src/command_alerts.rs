@@ -233,10 +233,12 @@ fn classify_command(
         _ => true,
     };
     let is_accepted = matches!(report.stage, CommandStage::Reported(_));
+    // Its signers expect it to run.
+    let has_lost_approval = status.obstacles.contains(&Obstacle::ApprovalOrphaned);
     match report.stage {
         CommandStage::Reported(OutcomeKind::Held) => Some(AlertKind::Held),
         stage if is_refused(stage) => Some(AlertKind::Missed),
-        _ if !report.was_approved() && (!is_near || deadline < now) => None,
+        _ if !report.was_approved() && (!(is_near || has_lost_approval) || deadline < now) => None,
         _ if deadline < now && !is_accepted => Some(AlertKind::Overdue),
         _ if status.obstacles.iter().any(is_blocking) => Some(AlertKind::AtRisk),
         _ if deadline < now => None,
@@ -288,12 +290,20 @@ mod tests {
     }
 
     fn create_report(fleet: &TestFleet, entries: Vec<Entry>, id: CommandId) -> CommandReport {
+        create_report_with_statuses(fleet, entries.into_iter().map(|entry| (entry, EntryStatus::RootFinal)), id)
+    }
+
+    fn create_report_with_statuses(
+        fleet: &TestFleet,
+        entries: impl IntoIterator<Item = (Entry, EntryStatus)>,
+        id: CommandId,
+    ) -> CommandReport {
         let mut catalog = CommandCatalog::default();
-        for (entry, index) in entries.into_iter().zip(0..) {
+        for ((entry, status), index) in entries.into_iter().zip(0..) {
             let location = EntryLocation { log: TestFleet::LOG, index };
             let time = if let Entry::Delivery(delivery) = &entry { delivery.time } else { MissionTime::ZERO };
             let leaf = TestFleet::create_leaf(time, entry);
-            catalog.add_entry(LoggedEntry { location, status: EntryStatus::RootFinal, leaf });
+            catalog.add_entry(LoggedEntry { location, status, leaf });
         }
         let registry = fleet.genesis.create_snapshot().state.registry;
         let registries = RegistryHistory::reconstruct(&fleet.context, &fleet.genesis, &registry, []);
@@ -366,6 +376,22 @@ mod tests {
             let progress = create_forecast(probability);
             assert_eq!(classify_entries(&fleet, vec![entry.clone()], id, progress, MissionTime::ZERO), expected);
         }
+    }
+
+    #[test]
+    fn raise_alert_for_distant_burn_whose_approval_is_orphaned() {
+        let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 1));
+        let order = TestFleet::create_order(NodeId(1), BURN_APID, 0);
+        let order = CommandOrder { not_after: MissionTime(2 * WARNING_PERIOD_MS), ..order };
+        let signers = [FleetSpec::FIRST_OPERATOR, FleetSpec::SECOND_OPERATOR];
+        let entries = [(1, EntryStatus::RootFinal), (2, EntryStatus::Orphaned)].map(|(signer_count, status)| {
+            (Entry::Command(Box::new(fleet.sign_command(order.clone(), &signers[..signer_count]))), status)
+        });
+        let report = create_report_with_statuses(&fleet, entries, order.compute_id());
+        let (progress, now) = (CommandProgress::default(), MissionTime::ZERO);
+        let status = report.derive_status(&fleet.genesis.create_snapshot().state, &progress.evidence, now);
+        assert!(is_watched(&report, now));
+        assert_eq!(classify_command(&report, &status, &progress, false, now), Some(AlertKind::AtRisk));
     }
 
     #[test]

@@ -212,7 +212,8 @@ impl Explainer<'_> {
 
     fn describe_approval(&self) -> String {
         let deadline = self.format_time(self.report.command.order.get_start_deadline());
-        let article = if self.report.was_approved() { "a new" } else { "an" };
+        let had_approval = self.report.was_approved() || self.status.obstacles.contains(&Obstacle::ApprovalOrphaned);
+        let article = if had_approval { "a new" } else { "an" };
         let mut text = format!("It needs {article} approval, and cannot start after {deadline}.");
         if self.report.find_awaited_owner(&self.state.registry).is_some() {
             text += " It has no signature, so its owner must approve it first.";

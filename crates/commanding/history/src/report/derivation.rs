@@ -75,7 +75,12 @@ impl CommandReport {
         // A later hazard table does not recall a command that gateways could send on its receipt.
         let was_routine = release.class == CommandClass::Routine || keys.was_routine(order, copy.logged_at, end_time);
         let was_released = release.is_authorized && (was_routine || status == EntryStatus::RootFinal);
-        // A voided command keeps its stage. An unsent request is open again, so that a second person can find and sign it.
+        let has_orphaned_approval = !release.is_authorized
+            && status != EntryStatus::Orphaned
+            && !order.action.is_control()
+            && keys.select_copy(&copies, former_scope).is_some_and(|(_, former)| former.is_authorized);
+        // A command whose approval is voided or orphaned keeps its stage. An unsent request is open again, so that a second
+        // person can find and sign it.
         let is_reopened = || order.action.is_control() && !has_uplink && keys.lacks_only_approver(&copies);
         let needs_approval = !is_authorized && (former_authorization.is_none() || is_reopened());
         let has_voided_release = !has_finality(release.class) && has_released_copy(keys, &copies, former_scope);
@@ -83,6 +88,7 @@ impl CommandReport {
             (Some(kind), _) => CommandStage::Reported(kind),
             (None, EntryStatus::Orphaned) => CommandStage::Orphaned,
             (None, EntryStatus::Contested) => CommandStage::Contested,
+            _ if has_orphaned_approval => CommandStage::AwaitingRoot,
             _ if needs_approval => CommandStage::AwaitingApproval,
             _ if has_uplink && (was_released || has_voided_release) => CommandStage::Uplinked,
             _ if !has_finality(release.class) && !has_voided_release => CommandStage::AwaitingRoot,
@@ -146,6 +152,7 @@ impl CommandReport {
                     .min(),
                 is_abandoned,
                 has_valid_copy,
+                has_orphaned_approval,
                 former_authorization,
                 may_have_unseen_approval,
                 needs_pending_operations,

@@ -104,6 +104,8 @@ pub(crate) struct Release {
     pub is_abandoned: bool,
     /// Whether the newest registry authorizes one of its copies.
     pub has_valid_copy: bool,
+    /// Whether its order stands, and every copy with its approval was orphaned before it could be sent. `was_approved` is false.
+    pub has_orphaned_approval: bool,
     /// Set if it was authorized when it was logged, and is not under the newest registry.
     pub former_authorization: Option<Authorization>,
     /// Whether no center that was read has an approval that can release it, so that an unread center may hide one.

@@ -174,6 +174,7 @@ impl CommandReport {
     pub(crate) fn restore_unapproved_end(&mut self) {
         let (stage, end_time) = match self.was_withdrawn() {
             _ if self.status == EntryStatus::Orphaned => (CommandStage::Orphaned, self.get_orphaned_end_time()),
+            true if self.release.has_orphaned_approval => (CommandStage::WindowEnded, self.get_outcome_deadline()),
             true => (CommandStage::Withdrawn, self.get_outcome_deadline()),
             false => (CommandStage::WindowEnded, self.command.order.get_start_deadline()),
         };

@@ -84,7 +84,8 @@ impl CommandReport {
             None => self.find_earliest_start(state, evidence).is_some_and(|start| start <= now),
         };
         let is_success = outcome.is_some_and(OutcomeKind::is_success);
-        let is_withdrawn = stage == CommandStage::Withdrawn && self.find_authorized_cancellation().is_some();
+        let is_withdrawn = (stage == CommandStage::Withdrawn || self.release.has_orphaned_approval)
+            && self.find_authorized_cancellation().is_some();
         let mut status = CommandStatus {
             stage,
             is_terminal,

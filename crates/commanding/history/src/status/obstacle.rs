@@ -25,6 +25,8 @@ pub enum Obstacle {
     EpochClosed,
     /// No log that was read has its approval, and it gets none.
     Unapprovable(CommandRefusal),
+    /// Its approval is orphaned, and its order is not.
+    ApprovalOrphaned,
     DeadlinePassed,
     WrongIncarnation,
     /// It was authorized, and no copy of it is under the newest registry, or its target is retired.
@@ -60,6 +62,7 @@ impl Obstacle {
             Self::ForkLost => "fork-lost",
             Self::EpochClosed => "epoch-closed",
             Self::Unapprovable(_) => "unapprovable",
+            Self::ApprovalOrphaned => "approval-orphaned",
             Self::DeadlinePassed => "deadline-passed",
             Self::WrongIncarnation | Self::Stalled(StallCause::RejoinPending) => "wrong-incarnation",
             Self::Voided => "voided",
@@ -98,6 +101,7 @@ impl fmt::Display for Obstacle {
             Self::EpochClosed => "Governance closed its center's epoch before it was root-final, and it is never replayed.",
             Self::Unapprovable(refusal) => return write!(formatter, "It has no approval and gets none: {refusal}."),
             Self::OutsideLimits(cause) => return write!(formatter, "A signature no longer counts: {cause}."),
+            Self::ApprovalOrphaned => "Its approval was orphaned by a fork or a closed epoch, and does not count.",
             Self::DeadlinePassed => "Its last start time has passed.",
             Self::WrongIncarnation => "The satellite has lost its disk, and refuses the orders that were issued before.",
             Self::Voided => "A governance operation has voided it, which the satellite may not know yet.",
@@ -179,13 +183,16 @@ impl CommandReport {
             let is_closed = log_status == Some(&EpochStatus::Closed);
             obstacles.push(if is_closed { Obstacle::EpochClosed } else { Obstacle::ForkLost });
         }
+        let approval_obstacle = self.release.has_orphaned_approval.then_some(Obstacle::ApprovalOrphaned);
         if is_terminal || self.release.is_abandoned {
+            obstacles.extend(approval_obstacle.filter(|_| stage == CommandStage::WindowEnded));
             return obstacles;
         }
         obstacles.extend((stage == CommandStage::Contested).then_some(Obstacle::Contested));
         if !self.release.was_approved {
             let refusal = self.check_approvability(state, now).err().or_else(|| self.campaign_refusal.clone());
             obstacles.extend(refusal.filter(|_| obstacles.is_empty()).map(Obstacle::Unapprovable));
+            obstacles.extend(approval_obstacle);
         } else {
             let is_retired = !state.registry.has_satellite(order.satellite);
             obstacles.extend((now > order.get_start_deadline()).then_some(Obstacle::DeadlinePassed));

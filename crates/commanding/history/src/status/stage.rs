@@ -21,7 +21,8 @@ impl CommandReport {
         }
     }
 
-    /// Returns how far the valid copy has come. It is behind `stage` while a voided command or its new approval waits.
+    /// Returns how far the valid copy has come. It is behind `stage` while a command whose approval is voided or
+    /// orphaned, or its new approval, waits.
     pub fn get_copy_stage(&self) -> CommandStage {
         match self.stage {
             CommandStage::AwaitingRoot | CommandStage::AwaitingUplink if !self.is_authorized => {
@@ -67,7 +68,7 @@ impl CommandReport {
         match self.stage {
             _ if self.release.was_approved && is_terminal => (CommandStage::OutcomeUnknown, true),
             CommandStage::Withdrawn | CommandStage::Contested | CommandStage::Orphaned => (self.stage, is_terminal),
-            _ if is_withdrawn => (CommandStage::Withdrawn, is_terminal),
+            _ if is_withdrawn && !self.release.has_orphaned_approval => (CommandStage::Withdrawn, is_terminal),
             _ => (CommandStage::WindowEnded, is_terminal),
         }
     }

@@ -385,19 +385,48 @@ fn keep_terminal_stage_of_approved_burn_that_is_cancelled_after_it_was_orphaned(
     }
 }
 
-/// The copy without the approval sets the stage (`journal/bug-orphaned-approval-reverts-stage.md`).
 #[test]
-#[should_panic(expected = "the stage went back from awaiting-root to awaiting-approval")]
 fn keep_stage_of_command_whose_approval_is_orphaned() {
     let mut ledger = Ledger::new();
     let burn = create_timed_burn(&ledger);
     ledger.log_order(HOME, &burn, &[OPERATOR]);
     ledger.finalize_logs();
     ledger.log_order(OTHER, &burn, &[OPERATOR, APPROVER]);
-    let (earlier_stage, _) = get_stage(&ledger, &burn);
+    assert_eq!(get_stage(&ledger, &burn), (AwaitingRoot, false));
     ledger.entries[1].status = EntryStatus::Orphaned;
-    let (stage, _) = get_stage(&ledger, &burn);
-    assert_ne!(stage, AwaitingApproval, "the stage went back from {earlier_stage} to {stage}");
+    let report = ledger.create_report(&burn);
+    let status = ledger.derive_status(&report, ledger.now);
+    assert_eq!((status.stage, status.awaited), (AwaitingRoot, Some(AwaitedEvent::Approval)));
+    assert_eq!(status.obstacles, [Obstacle::ApprovalOrphaned]);
+    assert!(!report.is_authorized && !status.may_have_run && !status.is_settled && !status.allows_forecast());
+
+    let status = ledger.derive_status(&report, burn.get_start_deadline().add_ms(1));
+    assert_eq!((status.stage, status.is_terminal, status.may_have_run), (WindowEnded, true, false));
+    assert_eq!(status.obstacles, [Obstacle::ApprovalOrphaned]);
+
+    ledger.log_order(HOME, &burn, &[OPERATOR, APPROVER]);
+    let status = ledger.derive_status(&ledger.create_report(&burn), ledger.now);
+    assert_eq!((status.stage, status.awaited), (AwaitingRoot, Some(AwaitedEvent::RootFinality)));
+    assert_eq!(status.obstacles, []);
+}
+
+#[test]
+fn keep_stage_of_cancelled_command_whose_approval_is_orphaned() {
+    let mut ledger = Ledger::new();
+    let burn = create_timed_burn(&ledger);
+    ledger.log_order(HOME, &burn, &[OPERATOR]);
+    ledger.log_order(OTHER, &burn, &[OPERATOR, APPROVER]);
+    ledger.log_order(HOME, &burn.create_cancellation([0; 16]), &[OPERATOR]);
+    assert_eq!(get_stage(&ledger, &burn), (AwaitingRoot, false));
+    ledger.entries[1].status = EntryStatus::Orphaned;
+    let status = ledger.derive_status(&ledger.create_report(&burn), ledger.now);
+    assert_eq!((status.stage, status.awaited, status.is_settled), (AwaitingRoot, None, true));
+    assert!(matches!(status.obstacles[..], [Obstacle::Unapprovable(_), Obstacle::ApprovalOrphaned]), "{status:?}");
+
+    ledger.now = burn.not_after.add_ms(OUTCOME_TIMEOUT_MS + 1);
+    let first = get_stage(&ledger, &burn);
+    ledger.log_outcome(&burn, Cancelled);
+    check_stages(&[first, get_stage(&ledger, &burn)], WindowEnded);
 }
 
 #[test]

@@ -40,6 +40,7 @@ export const STAGE_SEVERITIES: Record<string, Severity> = {
 /** The obstacles that need a mark beside the stage. The stage or a cancellation request shows the others. */
 const OBSTACLE_MARKS: Record<string, string> = {
   unapprovable: "cannot be approved",
+  "approval-orphaned": "approval orphaned",
   "wrong-incarnation": "for a lost disk",
   voided: "voided",
   "voiding-pending": "will be voided",
