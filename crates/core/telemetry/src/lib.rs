@@ -5,6 +5,7 @@
 //! `docs/telemetry.md` for the rules, and `journal/telemetry-verification.md` for the reasons.
 
 mod comparison;
+mod copy_runs;
 mod disk_array;
 mod proof_file;
 mod result;
@@ -14,6 +15,7 @@ mod verifier;
 pub use comparison::{
     CaptureComparison, CaptureReport, MAX_FINDING_COUNT, MissingRange, ORDER_TOLERANCE_MS, PacketFault, PacketRange,
 };
+pub use copy_runs::OutboxMarker;
 pub use proof_file::{PROOF_MAGIC, PeriodHeader, ProofRecord, ProofWriter, verify_proof_file};
 pub use result::{CaptureMismatch, CaptureResult, HashedCapture, TelemetryResult};
 pub use verifier::{

@@ -3,11 +3,12 @@
 //! Times never decrease along a log, so consecutive leaves from one before the period to one after it are all of it.
 //! Nothing less shows that a digest is absent, so they include the entries of other satellites and of other kinds.
 
+use crate::copy_runs::CopyRuns;
 use crate::{PeriodHeader, ProofRecord};
 use orbital_merkle::{CompactRange, hash_leaf};
 use orbital_protocol::codec::{self, DecodeError};
 use orbital_protocol::*;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use std::collections::BTreeMap;
 use std::io;
 
@@ -30,10 +31,11 @@ pub enum PeriodError {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LoggedDigest {
     pub location: EntryLocation,
+    /// Of a copy, an upper bound on the time of its original.
     pub time: MissionTime,
     pub client: PrincipalId,
-    /// How many runs of copies from `orbital relog` the client has started in this log and period.
-    pub relog_count: u32,
+    /// Numbers the client's runs of copies in this log and period, from 1. It is 0 unless the digest is a copy.
+    pub copy_run: u32,
     pub digest: Hash,
 }
 
@@ -83,7 +85,7 @@ struct OpenSection {
     first_index: u64,
     first_time: Option<MissionTime>,
     frontier: CompactRange,
-    relog_counts: BTreeMap<PrincipalId, u32>,
+    copy_runs: CopyRuns,
 }
 
 pub struct PeriodVerifier<'a> {
@@ -134,7 +136,7 @@ impl<'a> PeriodVerifier<'a> {
             {
                 let first_index = frontier.get_end();
                 self.open_section =
-                    Some(OpenSection { log, first_index, first_time: None, frontier, relog_counts: BTreeMap::new() });
+                    Some(OpenSection { log, first_index, first_time: None, frontier, copy_runs: CopyRuns::default() });
             }
             (ProofRecord::Leaves(leaves), Some(mut section)) => {
                 for (bytes, index) in leaves.iter().zip(section.frontier.get_end()..) {
@@ -153,25 +155,20 @@ impl<'a> PeriodVerifier<'a> {
         &mut self,
         section: &mut OpenSection,
         index: u64,
-        &Leaf { time, client, ref entry, .. }: &Leaf,
+        leaf: &Leaf,
         visit_digest: &mut impl FnMut(LoggedDigest) -> io::Result<()>,
     ) -> io::Result<()> {
-        section.first_time.get_or_insert(time);
-        if !(self.header.from..=self.header.to).contains(&time) {
+        section.first_time.get_or_insert(leaf.time);
+        if !(self.header.from..=self.header.to).contains(&leaf.time) {
             return Ok(());
         }
-        match *entry {
-            Entry::Telemetry { satellite, digest } if satellite == self.header.satellite => {
-                *self.digest_counts.entry((section.log, client)).or_default() += 1;
-                let relog_count = section.relog_counts.get(&client).copied().unwrap_or_default();
-                let location = EntryLocation { log: section.log, index };
-                visit_digest(LoggedDigest { location, time, client, relog_count, digest })?;
-            }
-            _ if is_relog_marker(entry) => {
-                let relog_count = section.relog_counts.entry(client).or_default();
-                *relog_count = relog_count.saturating_add(1);
-            }
-            _ => {}
+        let (copy_run, time) = section.copy_runs.add_leaf(leaf);
+        if let Entry::Telemetry { satellite, digest } = leaf.entry
+            && satellite == self.header.satellite
+        {
+            *self.digest_counts.entry((section.log, leaf.client)).or_default() += 1;
+            let location = EntryLocation { log: section.log, index };
+            visit_digest(LoggedDigest { location, time, client: leaf.client, copy_run, digest })?;
         }
         Ok(())
     }
@@ -236,14 +233,4 @@ impl<'a> PeriodVerifier<'a> {
             gaps,
         })
     }
-}
-
-/// Returns whether `entry` is the operator action that `orbital relog` logs before a run of copies.
-fn is_relog_marker(entry: &Entry) -> bool {
-    #[derive(Deserialize)]
-    struct Event<'a> {
-        event: &'a str,
-    }
-    let event = entry.get_text().and_then(|text| serde_json::from_str::<Event>(text).ok());
-    event.is_some_and(|event| event.event == "entries-relogged")
 }

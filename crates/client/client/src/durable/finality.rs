@@ -12,7 +12,7 @@ use super::{DurableEvent, SharedSubmitter};
 use crate::{ClientError, EntryLocation};
 use futures::future::join_all;
 use orbital_protocol::ledger::MAX_BATCH_ENTRY_COUNT;
-use orbital_protocol::{Checkpoint, LogId};
+use orbital_protocol::{Checkpoint, LogId, MissionTime};
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::ops::Range;
@@ -57,15 +57,16 @@ impl SharedSubmitter {
                 continue;
             }
             entry_count += unproven_numbers.end - unproven_numbers.start;
-            rulings.push((numbers, unproven_numbers));
+            let max_time = span.filter.map_or(MissionTime::MAX, |filter| filter.max_time);
+            rulings.push((numbers, unproven_numbers, max_time));
         }
         if entry_count > 0 {
             self.events.send_event(DurableEvent::EntriesRequeued { log, entry_count });
         }
-        for (numbers, unproven_numbers) in rulings {
+        for (numbers, unproven_numbers, max_time) in rulings {
             self.outbox.update_contents(|contents| {
                 contents.set_stage(numbers, None);
-                contents.set_stage(unproven_numbers, Some(Stage::Pending));
+                contents.set_stage(unproven_numbers, Some(Stage::Requeued { max_time }));
             });
         }
     }

@@ -103,7 +103,8 @@ impl EventSender {
 /// submitter of that outbox resumes.
 ///
 /// While one center works, each entry is logged once and in order, also through crashes of this process. A change of
-/// center, or an epoch that ends without a closing entry, can put the submissions in flight into two logs.
+/// center, or an epoch that ends without a closing entry, can put the submissions in flight into two logs. Entries that are
+/// logged again follow the operator action `outbox-copies` in their submission.
 ///
 /// ```no_run
 /// use orbital_client::{Client, DurableOptions, Outbox, OutboxLimits};

@@ -7,6 +7,7 @@ use super::{
 };
 use crate::{Acknowledgement, ClientError, SubmissionLookup};
 use orbital_protocol::{Entry, LogId, NodeId, Submission, SubmissionStream};
+use orbital_telemetry::OutboxMarker;
 use std::convert::Infallible;
 use std::ops::Range;
 use std::time::Duration;
@@ -17,6 +18,12 @@ use tokio::time::{sleep, timeout};
 const MAX_SUBMISSION_COUNT: usize = 8;
 /// How long a recovery waits for the stream of a logged submission, before its tag decides.
 const STREAM_PREFIX_TIMEOUT: Duration = Duration::from_secs(5);
+
+struct OutboxSubmission {
+    numbers: Range<u64>,
+    /// The entries `numbers`, after an [`OutboxMarker`] if they are copies.
+    entries: Vec<Entry>,
+}
 
 impl SharedSubmitter {
     /// Logs `entry`, and then looks up the abandoned submissions of the route's center. None of them can be committed any
@@ -34,12 +41,12 @@ impl SharedSubmitter {
             }
         });
         let Some(mut attempt) = self.find_unsettled_attempt(route.get_center()) else { return Ok(true) };
-        for entries in self.read_submissions(attempt.numbers.clone()).await? {
+        for OutboxSubmission { numbers, entries } in self.read_submissions(attempt.numbers.clone()).await? {
             let Some(lookup) = self.find_attempt(route, &attempt, &acknowledgement, entries).await else {
                 return Ok(true);
             };
             let Some(acknowledgement) = lookup else { break };
-            self.record_receipt(&mut attempt, &acknowledgement);
+            self.record_receipt(&mut attempt, numbers, &acknowledgement);
         }
         self.outbox.update_contents(|contents| contents.set_attempt(Attempt { numbers: 0..0, ..attempt }));
         Ok(true)
@@ -51,12 +58,20 @@ impl SharedSubmitter {
     }
 
     /// Divides the start of `numbers` into submissions, up to the first missing entry. The division depends only on the
-    /// entries, so that a later run finds the same submissions.
-    async fn read_submissions(&self, mut numbers: Range<u64>) -> Result<Vec<Vec<Entry>>, OutboxError> {
+    /// entries and on the stage of the first one, so that a later run finds the same submissions.
+    async fn read_submissions(&self, mut numbers: Range<u64>) -> Result<Vec<OutboxSubmission>, OutboxError> {
+        let stage = self.outbox.read_state(|state| state.stages.get(&numbers.start).copied());
         let mut submissions = Vec::new();
         let mut entries = Vec::new();
         while submissions.len() < MAX_SUBMISSION_COUNT {
-            let entry_count = count_submission_entries(entries.iter());
+            let first_number = numbers.start - entries.len() as u64;
+            let marker = match stage {
+                Some(Stage::Requeued { max_time }) => {
+                    Some(OutboxMarker { first_number, max_time_ms: max_time }.create_entry())
+                }
+                _ => None,
+            };
+            let entry_count = count_submission_entries(marker.iter().chain(&entries)) - marker.iter().len();
             if entry_count == entries.len()
                 && !numbers.is_empty()
                 && let StoredBatch::Entries(batch) = self.outbox.read_batch(numbers.clone()).await?
@@ -64,7 +79,10 @@ impl SharedSubmitter {
                 numbers.start += batch.len() as u64;
                 entries.extend(batch);
             } else if entry_count > 0 {
-                submissions.push(entries.drain(..entry_count).collect());
+                submissions.push(OutboxSubmission {
+                    numbers: first_number..first_number + entry_count as u64,
+                    entries: marker.into_iter().chain(entries.drain(..entry_count)).collect(),
+                });
             } else {
                 break;
             }
@@ -72,10 +90,12 @@ impl SharedSubmitter {
         Ok(submissions)
     }
 
-    /// Removes the first submission from `attempt`.
-    fn record_receipt(&self, attempt: &mut Attempt, acknowledgement: &Acknowledgement) {
-        let numbers = attempt.numbers.start..attempt.numbers.start + u64::from(acknowledgement.entry_count);
-        assert!(numbers.end <= attempt.numbers.end, "a receipt for {numbers:?} exceeds {attempt:?}");
+    /// Removes the first submission, which has the entries `numbers`, from `attempt`.
+    fn record_receipt(&self, attempt: &mut Attempt, numbers: Range<u64>, acknowledgement: &Acknowledgement) {
+        assert!(
+            numbers.start == attempt.numbers.start && numbers.end <= attempt.numbers.end,
+            "a receipt for {numbers:?} is not for the start of {attempt:?}"
+        );
         attempt.numbers.start = numbers.end;
         attempt.start = get_next_bound(acknowledgement);
         self.outbox.update_contents(|contents| {
@@ -145,15 +165,15 @@ impl SharedSubmitter {
             return self.settle_attempt(route, entry).await.map(drop);
         }
         let submissions = self.read_submissions(numbers.clone()).await?;
-        if submissions.is_empty() {
+        let Some(last_submission) = submissions.last() else {
             if let StoredBatch::Missing(entry_count) = self.outbox.read_batch(numbers.clone()).await? {
                 numbers.end = numbers.start + entry_count;
                 self.events.send_event(DurableEvent::EntriesLost { entry_count });
                 self.outbox.update_contents(|contents| contents.set_stage(numbers, None));
             }
             return Ok(());
-        }
-        numbers.end = numbers.start + submissions.iter().map(Vec::len).sum::<usize>() as u64;
+        };
+        numbers.end = last_submission.numbers.end;
         let prefix = route.get_submitter().get_stream_prefix().expect("a route's submitter is tagged");
         let mut attempt = Attempt { start, numbers, stream_tag: prefix.tag, stream_instance: Some(prefix.instance) };
         let ((), change) = self.outbox.update_contents(|contents| contents.set_attempt(attempt.clone()));
@@ -161,12 +181,12 @@ impl SharedSubmitter {
         let Some(_sequence_lock) = route.lock_sequence().await else { return Ok(()) };
         let submitter = route.get_submitter();
         let mut results = Vec::new();
-        for entries in &submissions {
-            results.push(submitter.submit_entries(entries.clone()));
+        for submission in &submissions {
+            results.push(submitter.submit_entries(submission.entries.clone()));
         }
-        for (entries, result) in submissions.into_iter().zip(results) {
+        for (OutboxSubmission { numbers, entries }, result) in submissions.into_iter().zip(results) {
             let Some(acknowledgement) = wait_for_receipt(route, entries, result).await else { break };
-            self.record_receipt(&mut attempt, &acknowledgement);
+            self.record_receipt(&mut attempt, numbers, &acknowledgement);
         }
         Ok(())
     }

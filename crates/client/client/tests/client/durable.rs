@@ -462,3 +462,19 @@ async fn stay_at_center_while_recovery_skips_many_submissions_of_another_process
     resume_untagged_attempt(&fixture, 1, Duration::from_secs(4)).await;
     assert_eq!([LOG, OTHER_LOG].map(|log| fixture.list_digests(log).len()), [201, 0]);
 }
+
+#[tokio::test]
+async fn log_full_submissions_of_copies_once_after_restart() {
+    let fixture = Fixture::start_fleet();
+    let entries = create_entries((0..=u8::MAX).cycle().take(MAX_SUBMISSION_ENTRY_COUNT));
+    let submitter = fixture.open_submitter(TIMEOUT);
+    submitter.store_entries(entries.clone()).await.unwrap();
+    limit_time(submitter.get_outbox().wait_until_acknowledged()).await.unwrap();
+    fixture.fleet.update_validators(OTHER_CENTER, 1..=7, |validator| validator.behavior = Some(withhold_receipts()));
+    fixture.close_epoch(&FLEET.genesis.create_snapshot());
+    wait_until(|| fixture.list_digests(OTHER_LOG).len() == entries.len()).await;
+    submitter.close_submitter().await;
+    fixture.fleet.update_validators(OTHER_CENTER, 1..=7, |validator| validator.behavior = None);
+    limit_time(fixture.open_submitter(TIMEOUT).get_outbox().wait_until_acknowledged()).await.unwrap();
+    assert!(fixture.list_digests(OTHER_LOG) == entries);
+}

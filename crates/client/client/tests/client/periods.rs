@@ -136,3 +136,50 @@ async fn fail_for_a_center_without_a_quorum_or_with_an_undecided_tail() {
     let result = read_records(&fleet, &genesis, 0..=9, 3).await;
     assert!(matches!(result, Err(PeriodReadError::UnreadLog { .. })), "{result:?}");
 }
+
+/// The log has the packets 4 and 5, then the copies of 0 to 3 in two submissions, and then 6 and 7.
+#[tokio::test]
+async fn match_capture_whose_first_digests_an_outbox_has_logged_again() {
+    let fleet = MockFleet::start_fleet();
+    let client = fleet.create_client(OPERATOR);
+    let directory = tempfile::tempdir().unwrap();
+    let create_packet = |number: u8| create_telecommand_packet(16, &[number]).unwrap();
+    let open_submitter = |center| {
+        let outbox = Outbox::open_directory(directory.path(), OutboxLimits::UNLIMITED).unwrap();
+        client.open_durable_submitter(center, outbox, DurableOptions::default())
+    };
+    let log_packets = async |submitter: &DurableSubmitter, numbers: Range<u8>| {
+        let digests = numbers.map(|number| Hash::compute(&create_packet(number)));
+        let entries = digests.map(|digest| Entry::Telemetry { satellite: NodeId(1), digest });
+        submitter.store_entries(entries.collect()).await.unwrap();
+        submitter.get_outbox().wait_until_acknowledged().await.unwrap();
+    };
+    let submitter = open_submitter(CENTER);
+    log_packets(&submitter, 0..2).await;
+    log_packets(&submitter, 2..4).await;
+    submitter.close_submitter().await;
+    let submitter = open_submitter(OTHER_CENTER);
+    log_packets(&submitter, 4..6).await;
+    let head = finalize_governance(&FLEET.genesis.create_snapshot(), vec![GovernanceAction::CloseEpoch { log: LOG }]);
+    client.get_session().accept_head(head.clone()).unwrap();
+    let wait_for_requeue =
+        async { while !matches!(submitter.receive_event().await, DurableEvent::EntriesRequeued { .. }) {} };
+    tokio::time::timeout(Duration::from_secs(60), wait_for_requeue).await.unwrap();
+    log_packets(&submitter, 6..8).await;
+
+    let proof = encode_proof(&read_records(&fleet, &head, 0..=1000, 60).await.unwrap());
+    let compare_capture = |numbers: [u8; 8]| {
+        let mut comparison = CaptureComparison::default();
+        for packet in numbers.map(create_packet) {
+            comparison.add_packet(ccsds::Packet::parse_first(&packet).unwrap()).unwrap();
+        }
+        verify_proof_file(&proof[..], &FLEET.create_verifier(), |logged| comparison.add_digest(logged)).unwrap();
+        let report = comparison.create_report().unwrap();
+        [report.matching_count, report.missing_count, report.reordered_count]
+    };
+    assert_eq!(compare_capture([0, 1, 2, 3, 4, 5, 6, 7]), [8, 0, 0]);
+    // Within a submission of copies, between two of them, and between the packets before and after the copies.
+    for numbers in [[1, 0, 2, 3, 4, 5, 6, 7], [0, 2, 1, 3, 4, 5, 6, 7], [0, 1, 2, 3, 4, 6, 5, 7]] {
+        assert_eq!(compare_capture(numbers), [8, 0, 1], "{numbers:?}");
+    }
+}

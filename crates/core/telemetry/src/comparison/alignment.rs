@@ -162,7 +162,7 @@ impl Aligner<'_> {
             packet.is_aligned = 1;
             // The time of a repeated digest may be that of another occurrence, and a copy is later than its original.
             if position == unique_position {
-                packet.min_time = packet.min_time.min(if source.relog_count == 0 { time } else { 0 });
+                packet.min_time = packet.min_time.min(if source.copy_run == 0 { time } else { 0 });
                 packet.max_time = packet.max_time.max(time);
             }
         }

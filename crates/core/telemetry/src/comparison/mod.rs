@@ -1,6 +1,6 @@
 //! Compares the packets of a capture with logged digests.
 //!
-//! A *source* is what one client has logged in one log. A capture is correct if each source is a subsequence of it, no
+//! A *source* is what one client has logged in one log, or one run of its copies. A capture is correct if each source is a subsequence of it, no
 //! packet occurs more often than all sources together have logged it, and no packet follows one that was logged over
 //! [`ORDER_TOLERANCE_MS`] later. The steps are a join by digest, the alignment of each source, and a second join of
 //! what the alignment has left over.
@@ -58,7 +58,7 @@ struct Source {
     center: u32,
     epoch: u32,
     client: u32,
-    relog_count: u32,
+    copy_run: u32,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, FromBytes, IntoBytes, Immutable)]
@@ -124,9 +124,9 @@ impl CaptureComparison {
     }
 
     pub fn add_digest(&mut self, logged: LoggedDigest) -> io::Result<()> {
-        let LoggedDigest { location, time, client, relog_count, digest } = logged;
+        let LoggedDigest { location, time, client, copy_run, digest } = logged;
         let (center, epoch) = (location.log.center.0.into(), location.log.epoch);
-        let source = Source { center, epoch, client: client.0, relog_count };
+        let source = Source { center, epoch, client: client.0, copy_run };
         self.entries.push_record(LoggedRecord {
             digest: transmute!(digest.0),
             source,

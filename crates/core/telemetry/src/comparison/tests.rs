@@ -7,7 +7,7 @@ use rand::{RngExt, SeedableRng, seq::SliceRandom};
 struct TestSource<'a> {
     packets: &'a str,
     time_ms: u64,
-    relog_count: u32,
+    copy_run: u32,
 }
 
 fn create_packet(name: char) -> Vec<u8> {
@@ -25,7 +25,7 @@ fn compare_sources(capture: &str, sources: &[TestSource]) -> CaptureReport {
                 location: EntryLocation { log: LogId { center: NodeId(center), epoch: 0 }, index },
                 time: MissionTime(source.time_ms),
                 client: PrincipalId(1),
-                relog_count: source.relog_count,
+                copy_run: source.copy_run,
                 digest: Hash::compute(&create_packet(name)),
             };
             comparison.add_digest(logged).unwrap();
@@ -35,7 +35,7 @@ fn compare_sources(capture: &str, sources: &[TestSource]) -> CaptureReport {
 }
 
 fn compare_capture(capture: &str, sources: &[&str]) -> CaptureReport {
-    let sources = sources.iter().map(|packets| TestSource { packets, time_ms: 0, relog_count: 0 });
+    let sources = sources.iter().map(|packets| TestSource { packets, time_ms: 0, copy_run: 0 });
     compare_sources(capture, &Vec::from_iter(sources))
 }
 
@@ -96,9 +96,9 @@ fn accept_packet_once_per_center_that_logged_it() {
 
 #[test]
 fn order_sources_by_time_unless_they_overlap_or_are_copies() {
-    let compare = |capture, time_ms, relog_count| {
-        let first = TestSource { packets: "abc", time_ms: 0, relog_count: 0 };
-        list_findings(&compare_sources(capture, &[first, TestSource { packets: "de", time_ms, relog_count }])).0
+    let compare = |capture, time_ms, copy_run| {
+        let first = TestSource { packets: "abc", time_ms: 0, copy_run: 0 };
+        list_findings(&compare_sources(capture, &[first, TestSource { packets: "de", time_ms, copy_run }])).0
     };
     assert_eq!(compare("deabc", ORDER_TOLERANCE_MS, 0), []);
     assert_eq!(compare("deabc", ORDER_TOLERANCE_MS + 1, 0), [(Reordered, 0, 2)]);

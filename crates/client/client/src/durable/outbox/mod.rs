@@ -258,7 +258,7 @@ impl Outbox {
         let mut status = OutboxStatus { disk_bytes: contents.segments.values().sum(), ..OutboxStatus::default() };
         for (numbers, stage) in contents.state.stages.iter() {
             match stage {
-                Stage::Pending => status.pending_count += numbers.end - numbers.start,
+                Stage::Pending | Stage::Requeued { .. } => status.pending_count += numbers.end - numbers.start,
                 Stage::Acknowledged(_) => status.acknowledged_count += numbers.end - numbers.start,
             }
         }
@@ -275,7 +275,8 @@ impl Outbox {
         let take_entries = |contents: &mut OutboxContents| {
             let numbers = contents.durable_number..contents.state.next_number;
             let entries = contents.list_recent(&numbers).expect("unsynced entries are in memory").zip(numbers.clone());
-            let pending = entries.filter(|(_, number)| contents.state.stages.get(number) == Some(&Stage::Pending));
+            let pending =
+                entries.filter(|(_, number)| contents.state.stages.get(number).is_some_and(Stage::is_pending));
             let entries = pending.map(|(entry, _)| entry.clone()).collect();
             contents.set_stage(numbers, None);
             (entries, contents.durable_change)
@@ -301,7 +302,7 @@ impl Outbox {
 
     /// Waits until every entry that was appended before the call has a receipt.
     pub async fn wait_until_acknowledged(&self) -> Result<(), OutboxError> {
-        self.wait_until_no_entry(|stage| *stage == Stage::Pending).await
+        self.wait_until_no_entry(Stage::is_pending).await
     }
 
     /// Waits until every entry that was appended before the call is root-final, or has been reported as lost.

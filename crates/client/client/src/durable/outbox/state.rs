@@ -66,9 +66,19 @@ impl LeafFilter {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Stage {
-    /// The entry has no receipt, or one of a branch that cannot become root-final.
+    /// The entry has no receipt.
     Pending,
     Acknowledged(ReceiptSpan),
+    /// Pending again: its receipt, of `max_time` or earlier, is of a branch that cannot become root-final.
+    Requeued {
+        max_time: MissionTime,
+    },
+}
+
+impl Stage {
+    pub fn is_pending(&self) -> bool {
+        !matches!(self, Self::Acknowledged(_))
+    }
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -142,19 +152,19 @@ impl OutboxState {
 
     /// Returns the oldest run of pending entries.
     pub fn find_pending(&self) -> Option<Range<u64>> {
-        self.stages.iter().find(|(_, stage)| **stage == Stage::Pending).map(|(numbers, _)| numbers.clone())
+        self.stages.iter().find(|(_, stage)| stage.is_pending()).map(|(numbers, _)| numbers.clone())
     }
 
     /// Lists the attempts that have a pending entry, oldest first.
     pub fn list_unsettled_attempts(&self) -> Vec<Attempt> {
         let has_pending_entry =
-            |attempt: &&Attempt| self.stages.overlapping(&attempt.numbers).any(|(_, stage)| *stage == Stage::Pending);
+            |attempt: &&Attempt| self.stages.overlapping(&attempt.numbers).any(|(_, stage)| stage.is_pending());
         self.attempts.iter().filter(has_pending_entry).cloned().collect()
     }
 
     pub fn list_spans(&self) -> Vec<(Range<u64>, ReceiptSpan)> {
         let get_span = |(numbers, stage): (&Range<u64>, &Stage)| match stage {
-            Stage::Pending => None,
+            Stage::Pending | Stage::Requeued { .. } => None,
             Stage::Acknowledged(span) => Some((numbers.clone(), *span)),
         };
         self.stages.iter().filter_map(get_span).collect()

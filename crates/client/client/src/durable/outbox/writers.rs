@@ -2,7 +2,7 @@
 
 use super::segments::{SegmentWriter, remove_segment};
 use super::state::Record;
-use super::{COMMIT_FORMAT_VERSION, MAX_IDLE_BYTES, OutboxContents, SharedOutbox, Stage};
+use super::{COMMIT_FORMAT_VERSION, MAX_IDLE_BYTES, OutboxContents, SharedOutbox};
 use orbital_protocol::codec;
 use orbital_storage::disk::PAGE_BYTES;
 use orbital_storage::{StorageError, Wal, WalOptions};
@@ -154,7 +154,7 @@ fn reclaim_segments(shared: &SharedOutbox) -> io::Result<()> {
     // The newest segment may still grow.
     for (&(first_number, size), &(end_number, _)) in segments.iter().zip(segments.iter().skip(1)) {
         let numbers = first_number..end_number;
-        if stages.overlapping(&numbers).any(|(_, stage)| *stage == Stage::Pending) {
+        if stages.overlapping(&numbers).any(|(_, stage)| stage.is_pending()) {
             has_backlog = true;
             continue;
         }
