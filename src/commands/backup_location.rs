@@ -1,6 +1,7 @@
 //! Opens the location of a backup, and keeps a backup from going to the local disk in place of an unmounted file system.
 
 use anyhow::{bail, ensure};
+use orbital_config::ValidatorConfig;
 use orbital_storage::DirectoryLock;
 use orbital_storage::archive::ObjectStore;
 use orbital_storage::location_records::{LocationRecords, normalize_path};
@@ -20,9 +21,9 @@ pub struct BackupLocation {
 }
 
 impl BackupLocation {
-    pub fn open(location: &str, data_directory: &Path, allows_unconditional_writes: bool) -> anyhow::Result<Self> {
+    pub fn open(location: &str, config: &ValidatorConfig, allows_unconditional_writes: bool) -> anyhow::Result<Self> {
         if !location.contains("://") {
-            return Self::open_directory(location, data_directory);
+            return Self::open_directory(location, config);
         }
         let result = if allows_unconditional_writes {
             open_with_retry_policy(location, RetryPolicy::Extended)
@@ -37,7 +38,8 @@ impl BackupLocation {
         }
     }
 
-    fn open_directory(location: &str, data_directory: &Path) -> anyhow::Result<Self> {
+    fn open_directory(location: &str, config: &ValidatorConfig) -> anyhow::Result<Self> {
+        let data_directory = &config.node.data_directory;
         let path = normalize_path(Path::new(location))?;
         let directory = MarkedDirectory::new(location, list_stored_epochs(data_directory)?, None);
         if !directory.is_initialized()? {
@@ -46,7 +48,7 @@ impl BackupLocation {
                 "{location} has held a backup of this validator, and holds none now: mount its file system, or start a \
                  new backup there with `orbital store init {location}`"
             );
-            start_directory(location)?;
+            start_directory(location, config.get_protected_directory())?;
             eprintln!("warning: {} held no backup, so this starts one; is its file system mounted?", path.display());
         }
         let lock = DirectoryLock::acquire(Path::new(location))?;

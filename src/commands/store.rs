@@ -133,7 +133,7 @@ fn back_up_logs(
     copy.add_operations_from(&keys.keys_from)?;
     ensure!(!copy.heads.is_empty(), "the validator has not stored a root head yet");
     let genesis = config.node.read_genesis()?;
-    let target = BackupLocation::open(location, &config.node.data_directory, allows_unconditional_writes)?;
+    let target = BackupLocation::open(location, config, allows_unconditional_writes)?;
     let mut upload_errors = upload_logs(&copy, &genesis, &target.objects, false)?;
     let mut audit_result = audit_backup(&genesis, location);
     if let Err(error) = &audit_result {

@@ -11,7 +11,7 @@ use orbital_storage::shards::MIN_GROUP_SIZE;
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 use std::num::NonZeroU64;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 /// The `[node]` table: the files of a validator, gateway or satellite.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -184,6 +184,12 @@ impl ValidatorConfig {
         let retained_bytes = ArchiveConfig::get_default_retained_bytes();
         let member = self.archive_group.get(usize::from(self.number.0).wrapping_sub(1));
         self.archive.clone().or_else(|| Some(ArchiveConfig { location: member?.clone(), retained_bytes }))
+    }
+
+    /// Returns the directory whose file system a new archive or backup must not share. A validator on a loopback address
+    /// is of a test cluster on one machine, and has none.
+    pub fn get_protected_directory(&self) -> Option<&Path> {
+        (!self.listen.ip().is_loopback()).then_some(&self.node.data_directory)
     }
 
     fn validate_archive_group(&self) -> Result<(), String> {

@@ -4,7 +4,7 @@
 //! configuration shows that a file system belongs there.
 
 use crate::archive::{LogArchive, ObjectStore};
-use crate::mounts::{find_manual_mount_directory, find_unmounted_point};
+use crate::mounts::{find_local_file_system, find_manual_mount_directory, find_unmounted_point};
 use crate::object_stores::{OpenError, open_directory_store};
 use parking_lot::Mutex;
 use std::io;
@@ -22,6 +22,8 @@ pub trait DirectoryHistory: Send + Sync {
     fn is_unused(&self) -> bool;
     /// Makes [`Self::is_unused`] false for every later process.
     fn record_use(&self) -> io::Result<()>;
+    /// Returns the argument of [`start_directory`].
+    fn get_protected_directory(&self) -> Option<&Path>;
 }
 
 /// Every request fails while the directory lacks its marker.
@@ -85,11 +87,11 @@ impl MarkedDirectory {
             return Ok(());
         }
         let location = self.get_location();
-        if self.history.as_ref().is_some_and(|history| history.is_unused())
+        if let Some(history) = self.history.as_ref().filter(|history| history.is_unused())
             && !self.has_seen_marker.load(Ordering::Relaxed)
             && Path::new(location).is_dir()
         {
-            start_directory(location).map_err(io::Error::other)?;
+            start_directory(location, history.get_protected_directory()).map_err(io::Error::other)?;
             if self.is_initialized()? {
                 return Ok(());
             }
@@ -140,12 +142,24 @@ impl ObjectStore for MarkedDirectory {
 }
 
 /// Does what [`initialize_directory`] does for a caller that has not been told that the file system is mounted.
-pub fn start_directory(location: &str) -> Result<(), OpenError> {
-    match find_manual_mount_directory(Path::new(location)) {
-        Ok(None) => initialize_directory(location),
-        Ok(Some(directory)) => Err(OpenError::NoManualMount { location: location.into(), directory }),
-        Err(error) => Err(OpenError::Unusable { location: location.into(), reason: error.to_string() }),
+///
+/// An unmounted mount point is on the local disk, so the directory must be on neither the root's file system nor that of
+/// `protected_directory`, if there is one. A marker in its parent shows that the operator has meant that file system.
+pub fn start_directory(location: &str, protected_directory: Option<&Path>) -> Result<(), OpenError> {
+    let create_error = |error: io::Error| OpenError::Unusable { location: location.into(), reason: error.to_string() };
+    let path = std::path::absolute(location).map_err(create_error)?;
+    if !path.ancestors().take(2).any(|directory| directory.join(MARKER_NAME).exists()) {
+        if let Some(directory) = find_manual_mount_directory(&path).map_err(create_error)? {
+            return Err(OpenError::NoManualMount { location: location.into(), directory });
+        }
+        if let Some(protected_directory) = protected_directory
+            && !resembles_remote_location(location)
+            && let Some(directory) = find_local_file_system(&path, protected_directory).map_err(create_error)?
+        {
+            return Err(OpenError::LocalFileSystem { location: location.into(), directory: directory.into() });
+        }
     }
+    initialize_directory(location)
 }
 
 /// Writes the marker, and creates the directory `location` but none of its parents.

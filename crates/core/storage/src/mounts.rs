@@ -1,4 +1,4 @@
-//! Finds the mount point above a path whose file system is not mounted, from the system's configuration.
+//! Finds the signs that the file system of a path is not mounted: in the system's configuration, and in its device.
 
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStringExt;
@@ -33,6 +33,17 @@ pub fn find_unmounted_point(path: &Path) -> io::Result<Option<PathBuf>> {
 /// Returns the directory for manual mounts, such as `/mnt`, that holds `path` on the file system of its own parent.
 pub fn find_manual_mount_directory(path: &Path) -> io::Result<Option<PathBuf>> {
     find_directory_without_mount(&resolve_path(path)?, MANUAL_MOUNT_DIRECTORIES.map(Path::new))
+}
+
+/// Returns `data_directory` or `/`, whichever has the file system that `path` is on, or would be created on.
+pub fn find_local_file_system<'a>(path: &Path, data_directory: &'a Path) -> io::Result<Option<&'a Path>> {
+    let device = read_device(&resolve_path(path)?)?;
+    for directory in [data_directory, Path::new("/")] {
+        if read_device(&resolve_path(directory)?)? == device {
+            return Ok(Some(directory));
+        }
+    }
+    Ok(None)
 }
 
 fn find_unmounted_entry(path: &Path, entries: Vec<MountEntry>) -> io::Result<Option<PathBuf>> {
@@ -155,6 +166,14 @@ mod tests {
             assert_eq!(find_point(root.join("nas-2")), None);
             assert_eq!(find_point("/proc/absent".into()), None);
         }
+    }
+
+    #[test]
+    fn find_the_file_systems_of_the_data_and_of_the_root() {
+        let (proc, root) = (Path::new("/proc"), Path::new("/"));
+        assert_eq!(find_local_file_system(Path::new("/proc/absent/one"), proc).unwrap(), Some(proc));
+        assert_eq!(find_local_file_system(Path::new("/absent/one"), proc).unwrap(), Some(root));
+        assert_eq!(find_local_file_system(Path::new("/proc/absent"), root).unwrap(), None);
     }
 
     #[test]

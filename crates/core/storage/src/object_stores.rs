@@ -62,6 +62,11 @@ pub enum OpenError {
         directory.display()
     )]
     NoManualMount { location: String, directory: std::path::PathBuf },
+    #[error(
+        "{location} is on the same file system as {}: mount its own, or use that one after `orbital store init {location}`",
+        directory.display()
+    )]
+    LocalFileSystem { location: String, directory: std::path::PathBuf },
     #[error("cannot open the archive {location}: {reason}")]
     Unusable { location: String, reason: String },
     #[error("the server of {0} does not enforce conditional writes")]

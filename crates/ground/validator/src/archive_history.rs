@@ -32,6 +32,7 @@ pub(crate) struct ArchiveHistory {
     records: LocationRecords,
     disk_origin: Arc<DiskOriginStore>,
     earlier_use: EarlierUse,
+    protected_directory: Option<PathBuf>,
 }
 
 impl ArchiveHistory {
@@ -64,7 +65,15 @@ impl ArchiveHistory {
             }
             _ => EarlierUse::Possible,
         };
-        Ok(Self { location, data_directory: data_directory.clone(), records, disk_origin, earlier_use })
+        let protected_directory = config.get_protected_directory().map(PathBuf::from);
+        Ok(Self {
+            location,
+            data_directory: data_directory.clone(),
+            records,
+            disk_origin,
+            earlier_use,
+            protected_directory,
+        })
     }
 
     /// Returns whether the answer of [`DirectoryHistory::is_unused`] can still become true.
@@ -91,6 +100,10 @@ impl DirectoryHistory for ArchiveHistory {
             Ok(StoredState::Intact { payload, .. }) if payload == path => Ok(()),
             _ => write_path(&self.data_directory, path).map_err(io::Error::other),
         }
+    }
+
+    fn get_protected_directory(&self) -> Option<&Path> {
+        self.protected_directory.as_deref()
     }
 }
 

@@ -1,7 +1,7 @@
 //! The archive of each validator, below the one location that a cluster is given.
 
 use crate::{Cluster, ClusterError, ProcessId};
-use orbital_storage::marked_directory::{MarkedDirectory, initialize_directory, start_directory};
+use orbital_storage::marked_directory::start_directory;
 use std::path::{Path, PathBuf};
 
 /// Stands for the center's number in a location.
@@ -19,10 +19,6 @@ pub(crate) fn resolve_archive_location(location: &str) -> Result<String, Cluster
             "the archive {location} is neither a directory nor s3://BUCKET/PREFIX"
         ))),
     }
-}
-
-fn has_marker(directory: &Path) -> bool {
-    MarkedDirectory::new(&directory.to_string_lossy(), Vec::new(), None).is_initialized().unwrap_or(false)
 }
 
 impl Cluster {
@@ -47,10 +43,7 @@ impl Cluster {
         }
         let missing_parent = path.parent().filter(|parent| !parent.is_dir());
         for directory in missing_parent.into_iter().chain([&*path]) {
-            // Only a marker shows that the operator has meant a path that looks like an unmounted mount point.
-            let create_directory =
-                if directory.ancestors().take(2).any(has_marker) { initialize_directory } else { start_directory };
-            create_directory(&directory.to_string_lossy())
+            start_directory(&directory.to_string_lossy(), None)
                 .map_err(|error| ClusterError::InvalidOptions(error.to_string()))?;
         }
         Ok(())
