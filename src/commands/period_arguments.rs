@@ -27,8 +27,13 @@ impl PeriodArguments {
         Ok(from..=to)
     }
 
+    /// A start before the mission's is the default start: nothing can be proven about the time before a chain's first link.
     pub fn create_query(&self, satellite: NodeId, utc: UtcScale, now: MissionTime) -> anyhow::Result<HistoryQuery> {
         let (from, to) = self.resolve_period(utc, now)?.into_inner();
-        Ok(HistoryQuery { satellite, from: self.from.map(|_| from), to: self.to.map(|_| to) })
+        Ok(HistoryQuery {
+            satellite,
+            from: self.from.filter(|time| !time.precedes_mission(utc, now)).map(|_| from),
+            to: self.to.map(|_| to),
+        })
     }
 }

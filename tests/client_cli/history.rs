@@ -26,6 +26,12 @@ fn prove_commands_of_two_centers_online_and_from_stores() {
     let burn = cluster.run_json("command issue --satellite 3 --apid 0x100 --data 01")["id"].clone();
     cluster.run_json(&format!("command approve {} --as operator-2 --wait", burn.as_str().unwrap()));
 
+    // The burn's outcome is ground-final, and may be root-final too.
+    let burn_id = burn.as_str().unwrap();
+    let export = cluster.run_client("export early --satellite 3");
+    let names_burn = |bytes: &[u8]| String::from_utf8_lossy(bytes).contains(burn_id);
+    assert!(names_burn(if export.status.success() { &export.stdout } else { &export.stderr }), "{export:?}");
+
     let count_commands = |options| cluster.run_json(&format!("command history {options}")).as_array().unwrap().len();
     let filters = ["--from -30d", "--center 1002", "--class hazardous", "--stage failed,held", "--satellite 2"];
     assert_eq!(filters.map(count_commands), [3, 1, 1, 0, 0]);
@@ -42,6 +48,8 @@ fn prove_commands_of_two_centers_online_and_from_stores() {
     assert_eq!(second["record"]["signers"][1]["name"], "operator-2");
     let whole = cluster.run_json("command history --satellite 3 --proof whole.json");
     assert_eq!((&whole["is_complete"], &whole["commands"][2]["id"]), (&json!(true), &burn));
+    let week = cluster.run_json("export week --satellite 3 --from -3000d");
+    assert_eq!((&week["is_complete"], &week["from_ms"]), (&json!(true), &whole["from_ms"]));
     let future = cluster.run_client(&format!("command history {query} --to +1d --proof future.json"));
     assert!(get_error(future).contains("does not prove that the list is complete"));
     get_stdout(cluster.run_orbital("cluster down"));

@@ -94,12 +94,14 @@ pub async fn print_history(
     let clock = session.profile.read_clock()?;
     let spinner = start_spinner("reading and verifying the commands of all centers".to_owned());
     if let Some((path, satellite)) = arguments.proof.as_deref().zip(arguments.satellite) {
-        let (proof, unread_logs) = session
-            .client
-            .prove_history(arguments.period.create_query(satellite, session.utc, clock.get_time())?)
-            .await?;
+        let query = arguments.period.create_query(satellite, session.utc, clock.get_time())?;
+        let (proof, unread_logs) = session.client.prove_history(query).await?;
+        let later_runs = super::find_later_runs(session, query, &proof.summary).await;
         spinner.finish_and_clear();
         warn_of_unread_logs(&unread_logs);
+        if let Some(runs) = later_runs {
+            eprintln!("warning: {}", runs.description);
+        }
         let orders = proof.summary.commands.iter().filter_map(|command| Some(&command.record.as_ref()?.order));
         return write_history(path, &proof, &session.create_text_context(orders).await, session.is_json);
     }

@@ -7,6 +7,7 @@ mod dictionary;
 mod history;
 mod images;
 mod issue;
+mod later_runs;
 mod report;
 mod request;
 mod status;
@@ -14,6 +15,7 @@ mod upload;
 mod view;
 
 pub use issue::{require_no_conflict, upload_image};
+pub use later_runs::find_later_runs;
 pub use report::OrderFormat;
 pub use status::POLL_INTERVAL;
 pub use view::CommandView;

@@ -16,6 +16,11 @@ pub enum TimeArgument {
 }
 
 impl TimeArgument {
+    /// Returns whether [`Self::resolve_time`] moves the time up to the mission's start.
+    pub fn precedes_mission(self, utc: UtcScale, now: MissionTime) -> bool {
+        !matches!(self, Self::Mission(_)) && self.resolve_time(utc, now) == Ok(MissionTime::ZERO)
+    }
+
     /// Converts to mission time. A time before the mission's start becomes 0.
     pub fn resolve_time(self, utc: UtcScale, now: MissionTime) -> Result<MissionTime, String> {
         Ok(match self {
