@@ -190,7 +190,7 @@ def test_report_outcome_under_replaced_key_as_unproven(private_deployment):
     command_id = operator.issue_command(3, HOUSEKEEPING)
     assert wait_for_outcome(operator, command_id) == "executed"
     private_deployment.run_orbital("key", "generate", "next.key")
-    private_deployment.apply_operation("set-satellite", 3, "next.key.pub")
+    private_deployment.apply_operation("set-satellite", 3, "next.key.pub", "--allow-unproven-key")
     operator.wait_until_ruled(operator.submit_entries([create_operator_action("after the replacement")]))
     status = operator.get_command(command_id)
     assert (status.outcome, status.replaced_key_outcome, status.stage) == (None, "executed", "executed")

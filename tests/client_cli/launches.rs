@@ -79,7 +79,9 @@ fn command_new_satellite_before_it_votes_and_keep_quorum_beside_silent_ones() {
     // The admission waits for the silent satellites only while they are registered.
     cluster.apply_operation("retirement.json", &["retire-satellite 6", "retire-satellite 7"]);
     cluster.wait_for_satellite_fields("membership", Value::from(["voter"; 5]));
-    cluster.apply_operation("key.json", &["set-satellite 1 absent.key.pub"]);
+    let drafted = cluster.run_json("governance draft pending.json set-satellite 1 absent.key.pub");
+    assert_eq!(drafted["operation"]["actions"][1]["action"], "require-proven-key", "{drafted}");
+    cluster.apply_operation("key.json", &["set-satellite 1 absent.key.pub --allow-unproven-key"]);
     assert_eq!(cluster.list_satellite_fields("membership")[0], "rekeying");
     // The quorum of 4 now needs the new satellite, and the one whose key is not on board.
     get_stdout(cluster.run_orbital("cluster remove 2"));

@@ -44,11 +44,15 @@ pub enum ActionArguments {
         #[arg(value_name = "PRINCIPAL")]
         number_or_name: String,
     },
-    /// Add a satellite, or replace its key. The key votes once the satellite has proven that it holds it.
+    /// Add a satellite, or replace its key. A voter's key is replaced only once it has proven that it holds the new one.
     SetSatellite {
         #[arg(value_parser = parse_node)]
         id: NodeId,
         key: PathBuf,
+        /// Do not wait for that proof, because the present key is lost or has leaked. No outcome of the satellite counts
+        /// until the new key is on board.
+        #[arg(long)]
+        allow_unproven_key: bool,
     },
     /// Replace a satellite's key with the one that it has proven in answer to `command issue --generate-key`.
     RekeySatellite {
@@ -185,7 +189,14 @@ impl ActionArguments {
                 let key = registry.principals[&id].key;
                 return Ok(vec![GovernanceAction::RevokePrincipal { id }, GovernanceAction::RevokeKey { key }]);
             }
-            Self::SetSatellite { id, ref key } => GovernanceAction::SetSatellite { id, keys: read_public_keys(key)? },
+            Self::SetSatellite { id, ref key, allow_unproven_key } => {
+                return Ok(super::rekeying::create_key_actions(
+                    registry,
+                    id,
+                    read_public_keys(key)?,
+                    allow_unproven_key,
+                ));
+            }
             Self::RekeySatellite { command } => {
                 super::rekeying::create_rekeying_action(session, registry, command).await?
             }

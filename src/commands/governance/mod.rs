@@ -203,6 +203,7 @@ async fn draft_action(
     open_commands.require_consent(consent.void_commands)?;
     let replaced_principals = replacements::list_replaced_principals(&operation, &before.registry);
     replacements::print_replacements(&replaced_principals);
+    rekeying::print_required_proofs(&operation);
     let file = OperationFile {
         open_commands,
         replaced_principals,
@@ -218,6 +219,7 @@ async fn draft_action(
             GovernanceAction::Queue { .. }
                 | GovernanceAction::RevokeKey { .. }
                 | GovernanceAction::RequireSigners { .. }
+                | GovernanceAction::RequireProvenKey { .. }
         )
     };
     let action_count = file.governance.operation.actions.iter().filter(|action| !is_implied(action)).count();

@@ -1,8 +1,33 @@
-//! Registers the key that a satellite has generated and proven.
+//! Replaces a satellite's key with one that it has proven, or must prove before the operation takes effect.
 
 use crate::commands::client_session::ClientSession;
 use anyhow::{bail, ensure};
 use orbital_protocol::*;
+
+/// In format 3 the root takes no proof of a key.
+pub fn create_key_actions(
+    registry: &Registry,
+    id: NodeId,
+    keys: NodeKeys,
+    allows_unproven_key: bool,
+) -> Vec<GovernanceAction> {
+    let is_replacement = registry.get_satellite_keys(id).is_some_and(|present_keys| *present_keys != keys);
+    let mut actions = vec![GovernanceAction::SetSatellite { id, keys }];
+    if is_replacement && !allows_unproven_key && registry.get_format() >= FleetFormat::V4 {
+        actions.push(GovernanceAction::RequireProvenKey { id });
+    }
+    actions
+}
+
+/// Says for which satellites the root will wait.
+pub fn print_required_proofs(operation: &GovernanceOperation) {
+    for id in operation.list_required_key_proofs() {
+        eprintln!(
+            "If satellite {id} votes, the operation stays pending until it has signed with its new key, which must be \
+             on board. For a lost or leaked key, draft `set-satellite` with --allow-unproven-key."
+        );
+    }
+}
 
 pub async fn create_rekeying_action(
     session: &ClientSession,

@@ -65,6 +65,7 @@ pub async fn submit_operation(
     let submitter = client.open_submitter(session.center);
     let entry = Entry::Governance(Box::new(governance.clone()));
     let location = session.await_receipt(&submitter, submitter.submit_entries(vec![entry])).await?.get_location(0);
+    super::rekeying::print_required_proofs(operation);
     for description in voided_notices {
         eprintln!("warning: {description}");
     }

@@ -108,6 +108,10 @@ pub enum GovernanceAction {
         id: PrincipalId,
         limits: PrincipalLimits,
     },
+    /// The operation stays pending until this voter has signed with the key that the operation gives it. It needs format 4.
+    RequireProvenKey {
+        id: NodeId,
+    },
 }
 
 /// Actions that take effect together or not at all, with the exceptions that [`OperationResult`] names.
@@ -380,6 +384,9 @@ impl Draft {
             }
             GovernanceAction::ConfirmLocks { .. } => {
                 self.registry.get_format().require_format(FleetFormat::V4, "confirming adopted locks")?;
+            }
+            GovernanceAction::RequireProvenKey { .. } => {
+                self.registry.get_format().require_format(FleetFormat::V4, "requiring a proven key")?;
             }
             GovernanceAction::Queue { .. }
             | GovernanceAction::AdoptLocks { .. }

@@ -243,6 +243,7 @@ impl GovernanceAction {
             | Self::EnableFormat { .. }
             | Self::AdoptLocks { .. }
             | Self::ConfirmLocks { .. }
+            | Self::RequireProvenKey { .. }
             | Self::RequireSigners { .. } => None,
         }
     }

@@ -247,6 +247,14 @@ impl GovernanceOperation {
         Ok(())
     }
 
+    /// Lists the satellites of the operation's [`GovernanceAction::RequireProvenKey`] actions.
+    pub fn list_required_key_proofs(&self) -> impl Iterator<Item = NodeId> {
+        self.actions.iter().filter_map(|action| match action {
+            GovernanceAction::RequireProvenKey { id } => Some(*id),
+            _ => None,
+        })
+    }
+
     /// Lists the members of `committee` that the operation sets keys for, with those keys, in ascending order.
     pub fn list_next_keys(&self, committee: &Committee) -> Vec<Satellite> {
         let mut satellites = Vec::new();
@@ -306,8 +314,10 @@ impl RootState {
         let voters = verify_signers(&readiness.voting_keys, &committee.members, ReadinessSubject::VotingKey(id))?;
         let next_keys = governance.operation.list_next_keys(&committee);
         let rekeyed = verify_signers(&readiness.next_keys, &next_keys, ReadinessSubject::NextKey(id))?;
-        let is_ready = |voter| [&voters, &rekeyed].iter().any(|signers| find_satellite(signers, voter).is_ok());
-        self.apply_governance_if_ready(context, governance, is_ready)?;
+        let has_signed = |subject, voter| {
+            find_satellite(if subject == ReadinessSubject::NextKey(id) { &rekeyed } else { &voters }, voter).is_ok()
+        };
+        self.apply_governance_if_ready(context, governance, has_signed)?;
         let next_epoch = self.registry.committee.epoch;
         if next_epoch != committee.epoch {
             self.admit_signers(next_epoch, &rekeyed);
@@ -315,16 +325,20 @@ impl RootState {
         Ok(())
     }
 
-    /// Applies `governance`, unless it changes the voters or their keys, and no quorum of the next committee `is_ready`.
+    /// Applies `governance`, unless it changes the voters or their keys, and no quorum of the next committee `has_signed`, or
+    /// a voter has not proven a key as [`GovernanceAction::RequireProvenKey`] requires.
     pub fn apply_governance_if_ready(
         &mut self,
         context: &CryptoContext,
         governance: &SignedGovernance,
-        is_ready: impl Fn(NodeId) -> bool,
+        has_signed: impl Fn(ReadinessSubject, NodeId) -> bool,
     ) -> Result<(), StateError> {
         if !governance.operation.needs_readiness(&self.registry) {
             return self.apply_governance(context, governance);
         }
+        let id = governance.operation.compute_id();
+        let has_next_key = |voter| has_signed(ReadinessSubject::NextKey(id), voter);
+        let is_ready = |voter| has_signed(ReadinessSubject::VotingKey(id), voter) || has_next_key(voter);
         let mut next = self.clone();
         next.apply_governance(context, governance)?;
         let committee = &next.registry.committee;
@@ -333,6 +347,14 @@ impl RootState {
         // A refused or overridden operation leaves the committee unchanged.
         if *committee != self.registry.committee && ready_count < quorum_size {
             return Err(UnconfirmedOperation { ready_count, quorum_size }.into());
+        }
+        let lacks_proof = |&voter: &NodeId| {
+            committee.get_membership(voter) == Membership::Rekeying
+                && committee.get_satellite_keys(voter) != self.registry.get_satellite_keys(voter)
+                && !has_next_key(voter)
+        };
+        if let Some(voter) = governance.operation.list_required_key_proofs().find(lacks_proof) {
+            return Err(StateError::UnprovenKey(voter));
         }
         *self = next;
         Ok(())

@@ -284,6 +284,8 @@ pub enum StateError {
     Endorsement(#[from] EndorsementError),
     #[error(transparent)]
     Unconfirmed(#[from] UnconfirmedOperation),
+    #[error("satellite {0} has not signed with the key that the operation gives it")]
+    UnprovenKey(NodeId),
 }
 
 impl RootState {

@@ -73,7 +73,7 @@ fn count_added_satellite_at_once_in_format_3() {
     let signed = fleet.sign_governance(0, actions);
     let readiness = fleet.confirm_operation(&state.registry.committee, &signed.operation, 2..=6, &[]);
     assert!(state.apply_confirmed_governance(&fleet.context, &signed, &readiness).is_err());
-    state.apply_governance_if_ready(&fleet.context, &signed, |_| false).unwrap();
+    state.apply_governance_if_ready(&fleet.context, &signed, |_, _| false).unwrap();
     assert_eq!(state.registry.committee.get_membership(NodeId(7)), Membership::Voter);
 }
 

@@ -99,7 +99,7 @@ impl Item {
             Self::Anchor(anchor) if is_verified(self) => state.apply_verified_anchor(anchor),
             Self::Anchor(anchor) => state.apply_anchor(context, anchor),
             Self::Evidence(evidence) => state.apply_evidence(context, evidence),
-            Self::Governance(governance) => state.apply_governance_if_ready(context, governance, |_| false),
+            Self::Governance(governance) => state.apply_governance_if_ready(context, governance, |_, _| false),
             Self::ConfirmedGovernance(governance, readiness) => {
                 state.apply_confirmed_governance(context, governance, readiness)
             }

@@ -135,9 +135,10 @@ impl Pool {
                 continue;
             }
             let state = state.get_or_insert_with(|| tip.state.clone());
-            let result = match (*key, item) {
-                (ItemKey::Governance(id), Item::Governance(signed)) => {
-                    state.apply_governance_if_ready(context, signed, |voter| self.readiness.is_ready(id, voter))
+            let result = match item {
+                Item::Governance(signed) => {
+                    let has_signed = |subject, voter| self.readiness.has_signature(subject, voter);
+                    state.apply_governance_if_ready(context, signed, has_signed)
                 }
                 _ => item.apply(context, state, |_| true),
             };
@@ -447,7 +448,10 @@ fn is_item_valid(context: &CryptoContext, state: &RootState, item: &Item) -> boo
 
 /// Returns whether an item that fails with `error` applies once a dispute has ended or more voters have signed.
 fn is_temporary(error: &StateError) -> bool {
-    matches!(error, StateError::Dispute(DisputeError::CommitteeChange(_)) | StateError::Unconfirmed(_))
+    matches!(
+        error,
+        StateError::Dispute(DisputeError::CommitteeChange(_)) | StateError::Unconfirmed(_) | StateError::UnprovenKey(_)
+    )
 }
 
 /// Finds two roots for one size. Conflicts between different sizes need the log, so only validators find them.

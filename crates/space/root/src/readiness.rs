@@ -32,12 +32,6 @@ impl ReadinessTable {
         self.signatures.range(subject..=last_subject).any(|(_, known)| known.contains_key(&signer))
     }
 
-    /// Returns whether `voter` has signed for `operation` with either of its keys.
-    pub fn is_ready(&self, operation: OperationId, voter: NodeId) -> bool {
-        self.has_signature(ReadinessSubject::VotingKey(operation), voter)
-            || self.has_signature(ReadinessSubject::NextKey(operation), voter)
-    }
-
     pub fn insert_signatures(
         &mut self,
         now: MissionTime,

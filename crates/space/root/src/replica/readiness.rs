@@ -23,13 +23,17 @@ impl Replica {
             self.sign_readiness(admission, &*signer);
         }
         if let Some(voting_signer) = self.get_voting_signer() {
-            for (id, signed) in Vec::from_iter(self.list_unsigned_operations()) {
+            let operations = self.list_waiting_operations().map(|(id, signed)| (id, Arc::clone(signed)));
+            for (id, signed) in Vec::from_iter(operations) {
                 let next_keys = signed.operation.list_next_keys(self.get_committee());
                 let own_keys = next_keys.iter().find(|satellite| satellite.id == self.config.node);
                 // Its operator may discard the voting key once the operation is in effect, so that key must not confirm it.
-                match own_keys.and_then(|satellite| self.find_key_signer(&satellite.keys)) {
-                    Some(next_signer) => self.sign_readiness(ReadinessSubject::NextKey(id), &*next_signer),
-                    None => self.sign_readiness(ReadinessSubject::VotingKey(id), &*voting_signer),
+                let (subject, signer) = match own_keys.and_then(|satellite| self.find_key_signer(&satellite.keys)) {
+                    Some(next_signer) => (ReadinessSubject::NextKey(id), next_signer),
+                    None => (ReadinessSubject::VotingKey(id), voting_signer.clone()),
+                };
+                if !self.pool.readiness.has_signature(subject, self.config.node) {
+                    self.sign_readiness(subject, &*signer);
                 }
             }
         }
@@ -100,12 +104,6 @@ impl Replica {
     fn list_waiting_operations(&self) -> impl Iterator<Item = (OperationId, &Arc<SignedGovernance>)> {
         let registry = &self.get_final_state().registry;
         self.pool.list_operations().filter(|(_, signed)| signed.operation.needs_readiness(registry))
-    }
-
-    fn list_unsigned_operations(&self) -> impl Iterator<Item = (OperationId, Arc<SignedGovernance>)> {
-        let operations = self.list_waiting_operations();
-        let unsigned = operations.filter(|(id, _)| !self.pool.readiness.is_ready(*id, self.config.node));
-        unsigned.map(|(id, signed)| (id, Arc::clone(signed)))
     }
 
     /// Lists who may sign for `subject`, with which keys. Returns `None` for an operation that does not wait here, or an

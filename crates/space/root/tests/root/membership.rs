@@ -181,6 +181,50 @@ fn keep_quorum_while_no_new_key_is_on_board() {
     assert_progress(&mut network);
 }
 
+fn submit_proven_rekeying(network: &mut Network, id: NodeId, keys: NodeKeys) {
+    submit_operation(
+        network,
+        vec![GovernanceAction::SetSatellite { id, keys }, GovernanceAction::RequireProvenKey { id }],
+    );
+}
+
+#[test]
+fn postpone_rekeying_until_its_satellite_has_proven_the_key() {
+    let mut network = start_network(&create_spec(4, 2, LockRule::Unlock), 4);
+    let (id, signer) = (NodeId(2), network.forge.create_signer(NodeId(92)));
+    let keys = signer.get_node_keys();
+    submit_proven_rekeying(&mut network, id, keys.clone());
+    network.run_for_hours(48);
+    assert_progress(&mut network);
+    assert_eq!((get_committee(&network).epoch, network.get_highest_view()), (0, create_view(1)));
+
+    network.extra_signers.extend([(id, signer)]);
+    network.start_nodes(&[id]);
+    network.wait_until(48, |network| get_committee(network).epoch == 1);
+    assert_eq!((get_committee(&network).get_keys(id), get_committee(&network).candidates.len()), (Some(&keys), 0));
+}
+
+#[test]
+fn withdraw_unproven_key_by_setting_the_present_one() {
+    let mut network = start_network(&create_spec(4, 2, LockRule::Unlock), 4);
+    let id = NodeId(2);
+    let keys = [
+        network.forge.create_signer(NodeId(92)).get_node_keys(),
+        get_committee(&network).get_keys(id).unwrap().clone(),
+    ];
+    for keys in keys {
+        submit_proven_rekeying(&mut network, id, keys);
+        network.run_for_hours(24);
+    }
+    network.run_for_hours(24);
+    let operations = &network.get_replica(PEER.0).get_final_state().registry.extensions.governance.operations;
+    let results = Vec::from_iter(operations.iter().map(|record| record.result));
+    assert_eq!(
+        (results, get_committee(&network).epoch),
+        (vec![OperationResult::Applied, OperationResult::Overridden], 0)
+    );
+}
+
 #[test]
 fn give_no_rank_to_candidate() {
     let forge = Forge::create_small(LockRule::Unlock);
