@@ -11,9 +11,10 @@ from conftest import BINARY, REPOSITORY, format_plan
 
 VALIDATORS = [f"validator-1001-{number}" for number in range(1, 8)]
 HOSTS = {
-    "first": [*VALIDATORS[:3], "gateway-1001", "alice", "planner"],
-    "second": [*VALIDATORS[3:], "console"],
+    "first": [*VALIDATORS[:3], "gateway-1001", "alice", "planner-1"],
+    "second": [*VALIDATORS[3:], "console", "planner-2"],
     "space": [f"satellite-{number}" for number in range(1, 5)],
+    "people": ["bob", "carol"],
 }
 
 
@@ -51,6 +52,12 @@ def test_create_user_and_keep_keys_after_purge(package, tmp_path):
     assert (directory / "secret.key").exists() and not (tmp_path / "usr/bin/orbital").exists()
 
 
+def test_ship_every_page_readable_and_only_the_binary_executable(root):
+    for path in (root / "usr").rglob("*"):
+        assert path.stat().st_mode & 0o7777 == (0o755 if path.is_dir() or path.parent.name == "bin" else 0o644), path
+    assert (root / "usr/share/doc/orbital/docs/protocol/formats.md").is_file()
+
+
 def test_ship_valid_units_manuals_completions_and_alerts(root, tmp_path):
     units = sorted((root / "usr/lib/systemd/system").iterdir())
     assert len(units) == 6
@@ -77,11 +84,21 @@ def test_run_fleet_whose_keys_never_leave_their_hosts(root, tmp_path):
         assert result.returncode == 1
         return result.stderr
 
+    # Neither file holds a key that `host` can read.
+    (tmp_path / "people/clients/bob").mkdir(parents=True)
+    run_command("ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", tmp_path / "bob")
+    shutil.copy(tmp_path / "bob.pub", tmp_path / "people/clients/bob/secret.key")
+    (tmp_path / "passphrase").write_text("a long passphrase of carol\n")
+    (tmp_path / "passphrase").chmod(0o600)
+    environment = os.environ | {"ORBITAL_PASSPHRASE_FILE": "passphrase"}
+    run_command(
+        binary, "key", "generate", "people/clients/carol/secret.key", "--passphrase", cwd=tmp_path, env=environment
+    )
     for host, names in HOSTS.items():
         for _ in range(2):
             run_orbital(f"host generate-keys {' '.join(names)} --directory {host}")
         shutil.copytree(tmp_path / host / "public-keys", tmp_path / "keys", dirs_exist_ok=True)
-    for name in ("validator-1001", "../alice", "governor-1", "planner-1"):
+    for name in ("validator-1001", "../alice", "governor-1"):
         assert name in get_error(f"host generate-keys {name} --directory first")
     for number in (1, 2, 3):
         run_orbital(f"key generate offline/governor-{number}.key")
@@ -89,7 +106,8 @@ def test_run_fleet_whose_keys_never_leave_their_hosts(root, tmp_path):
     (tmp_path / "plan.ionrc").write_text(format_plan())
     output = run_orbital(
         "cluster init --directory fleet --public-keys keys --satellite-count 4 --center-count 1 --plan plan.ionrc "
-        "--opportunities plan.ionrc --principal alice=operator --principal console=relay --principal planner=planner"
+        "--opportunities plan.ionrc --principal alice=operator --principal console=relay "
+        "--principal planner-1=planner --principal planner-2=planner --principal bob=approver --principal carol=approver"
     )
     install = f"host install fleet --fingerprint {re.search('[0-9a-f]{64}', output)[0]} --directory"
     assert "expected 0000" in get_error(f"host install fleet --fingerprint {'0' * 64} --directory first")
@@ -97,7 +115,9 @@ def test_run_fleet_whose_keys_never_leave_their_hosts(root, tmp_path):
     assert "does not list this host's key of gateway-1001" in get_error(f"{install} other")
     assert not (tmp_path / "other/genesis.json").exists()
     assert "orbital-planner@1" in run_orbital(f"{install} first --planner 1")
-    assert "orbital-validator@1001-4" in run_orbital(f"{install} second")
+    assert "planner-1, whose key is on another host" in get_error(f"{install} second --planner 1")
+    assert "orbital-validator@1001-4" in run_orbital(f"{install} second --planner 2")
+    assert "Profile of carol" in run_orbital(f"{install} people")
     run_orbital(f"{install} space")
 
     # A repeated installation keeps local settings, and never provisions a satellite again.
@@ -119,7 +139,7 @@ def test_run_fleet_whose_keys_never_leave_their_hosts(root, tmp_path):
         text = text.replace("/var/lib/orbital", str(tmp_path / host)).replace("%j", role).replace("%i", instance)
         settings = dict(re.findall(r"^(\w+)=(.*)$", text, re.MULTILINE))
         arguments = settings["ExecStart"].replace("$ORBITAL_OPTIONS", "--listen 127.0.0.1:0").split()[1:]
-        address = f"@orbital-test-{os.getpid()}" if role == "planner" else f"{tmp_path}/{len(processes)}"
+        address = f"@orbital-test-{os.getpid()}-{instance}" if role == "planner" else f"{tmp_path}/{len(processes)}"
         with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as manager:
             manager.bind(address.replace("@", "\0"))
             manager.settimeout(120)
@@ -130,6 +150,7 @@ def test_run_fleet_whose_keys_never_leave_their_hosts(root, tmp_path):
 
     try:
         start_unit("first", "planner", "1")
+        start_unit("second", "planner", "2")
         for host, names in HOSTS.items():
             for name in names:
                 if name in (*VALIDATORS, "gateway-1001", "satellite-1"):

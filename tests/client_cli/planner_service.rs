@@ -120,7 +120,12 @@ fn has_instances(status: &Value, count: usize) -> bool {
 
 #[test]
 fn take_over_without_double_booking_and_fly_last_plan() {
-    let cluster = TestCluster::start_with_planners();
+    // Each instance has a principal of its own, as at two sites.
+    let principals =
+        ["operator-1=operator", "operator-2=approver", "planner=planner", "planner-1=planner", "planner-2=planner"];
+    let cluster =
+        TestCluster::create_with_options(&format!(" --speed 600 --principal {}", principals.join(" --principal ")));
+    get_stdout(cluster.run_orbital("cluster up"));
     let first = cluster.wait_for_plan_status(|status| has_instances(status, 2))["planner"]["instances"][0].clone();
     cluster.run_json("plan outage 1001 --from 288000 --duration 8h --as planner");
     cluster.wait_for_plan(|passes| !has_pass(passes, 1001, 80..88));

@@ -170,7 +170,7 @@ fn validate_options(options: &ClusterOptions, genesis: &Genesis, clock: &ClockCo
     clock.validate_fields()?;
     options.link.validate_fields()?;
     if options.planner.is_some() {
-        find_planner_name(&genesis.registry)?;
+        find_planner_name(&genesis.registry, ProcessId::Planner(1))?;
     }
     let mut names = std::collections::BTreeSet::new();
     for (name, _) in &options.spec.principals {

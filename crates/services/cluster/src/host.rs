@@ -2,11 +2,12 @@
 //! principals. Their keys are generated in place, so no secret key is ever copied.
 
 use crate::cluster::{CLOCK_FILE, DATA_DIRECTORY, DICTIONARY_FILE, GENESIS_FILE, KEY_FILE, PLAN_FILE};
-use crate::planner_files::INPUT_DIRECTORY;
+use crate::planner_files::{INPUT_DIRECTORY, find_planner_name};
 use crate::{Cluster, ClusterError, ProcessId};
-use orbital_config::{generate_key_files, read_genesis, read_secret_keys, write_text};
+use orbital_config::{generate_key_files, read_genesis, read_secret_keys, read_text, write_text};
 use orbital_protocol::codec::Statement;
-use orbital_protocol::{Hash, LogId, Registry, Signer, codec};
+use orbital_protocol::{Ed25519PublicKey, Hash, LogId, Registry, SecretKeys, Signer, codec};
+use orbital_signer::{KeyFile, read_public_key};
 use orbital_storage::durable_file::replace_file;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
@@ -73,6 +74,19 @@ fn copy_directory(source: &Path, target: &Path) -> Result<(), ClusterError> {
     })
 }
 
+/// Returns the public key of a principal's key file, and the text of its `.pub` file. It needs no passphrase, token or agent.
+fn read_principal_key(key_path: &Path) -> Result<(Ed25519PublicKey, String), ClusterError> {
+    let public_path = match KeyFile::read_file(key_path)? {
+        KeyFile::Plain(seed) => {
+            let keys = SecretKeys::from_seed(*seed).get_node_keys();
+            return Ok((keys.ed25519, codec::format_json(&keys)));
+        }
+        KeyFile::SshAgent(_) => key_path.to_owned(),
+        KeyFile::Encrypted(_) | KeyFile::Pkcs11(_) => key_path.with_added_extension("pub"),
+    };
+    Ok((read_public_key(&public_path)?, read_text(&public_path)?))
+}
+
 impl Host {
     /// Fails for any user but the directory's owner, whose nodes could not read another user's keys.
     pub fn open_directory(directory: &Path) -> Result<Self, ClusterError> {
@@ -99,7 +113,12 @@ impl Host {
                 generate_key_files(&key_path)?;
             }
             let public_path = self.0.join(PUBLIC_KEY_DIRECTORY).join(format!("{name}.pub"));
-            write_text(&public_path, &codec::format_json(&read_secret_keys(&key_path)?.get_node_keys()))?;
+            let text = if directory.starts_with(self.0.join(CLIENT_DIRECTORY)) {
+                read_principal_key(&key_path)?.1
+            } else {
+                codec::format_json(&read_secret_keys(&key_path)?.get_node_keys())
+            };
+            write_text(&public_path, &text)?;
             Ok(public_path)
         };
         names.iter().zip(directories).map(generate_key).collect()
@@ -112,9 +131,6 @@ impl Host {
                 if id.to_string() == name =>
             {
                 Ok(self.0.join(name))
-            }
-            Ok(ProcessId::Planner(_)) => {
-                create_error(format!("{name} has no key of its own; name the planner's principal"))
             }
             _ if has_prefix("governor") => {
                 create_error(format!("generate the key of {name} offline, with `orbital key generate`"))
@@ -140,6 +156,15 @@ impl Host {
         let mut installation = self.list_members(&options.planner_instances)?;
         if !options.allows_unlisted_keys {
             self.check_keys(&installation, &genesis.registry)?;
+        }
+        for &id in installation.processes.iter().filter(|id| matches!(id, ProcessId::Planner(_))) {
+            let name = find_planner_name(&genesis.registry, id).map_err(ClusterError::InvalidHost)?;
+            if !options.allows_unlisted_keys && !installation.principals.iter().any(|principal| principal == name) {
+                return create_error(format!(
+                    "{id} signs as {name}, whose key is on another host; give it a key of its own with `orbital host \
+                     generate-keys {id}` and `cluster init --principal {id}=planner`"
+                ));
+            }
         }
         let mut paths = Vec::from_iter([GENESIS_FILE, CLOCK_FILE, PLAN_FILE].map(PathBuf::from));
         paths.extend(fleet.directory.join(DICTIONARY_FILE).exists().then(|| DICTIONARY_FILE.into()));
@@ -200,9 +225,7 @@ impl Host {
             unlisted_names.extend((listed_keys != Some(&keys)).then(|| id.to_string()));
         }
         for name in &members.principals {
-            // The secret key may have a passphrase, or be on a token.
-            let path = self.0.join(CLIENT_DIRECTORY).join(name).join(KEY_FILE).with_added_extension("pub");
-            let key = orbital_signer::read_public_key(&path)?;
+            let (key, _) = read_principal_key(&self.0.join(CLIENT_DIRECTORY).join(name).join(KEY_FILE))?;
             let is_listed =
                 registry.principals.values().any(|principal| (&principal.name, principal.key) == (name, key));
             unlisted_names.extend((!is_listed).then(|| name.clone()));

@@ -59,9 +59,7 @@ impl Cluster {
         let write_input = |name: &str, text: &str| {
             write_text(&self.get_planning_directory().join(name), text).map(|()| root.join(INPUT_DIRECTORY).join(name))
         };
-        let profile = self.get_profile_path(find_planner_name(registry).map_err(ClusterError::InvalidOptions)?);
-        let profile = root.join(profile.strip_prefix(&self.directory).expect("a profile is in the cluster directory"));
-        let mut config = PlannerConfig { profile, ..PlannerConfig::default() };
+        let mut config = PlannerConfig::default();
         match &files.source {
             OpportunitySource::Orbits { elements, stations } => {
                 config.elements = Some(write_input("elements.txt", elements)?);
@@ -92,6 +90,9 @@ impl Cluster {
             config.endpoints.extend(self.create_emulator_endpoint(schedule));
         }
         for id in (1..=files.instance_count).map(ProcessId::Planner) {
+            let profile = self.get_profile_path(find_planner_name(registry, id).map_err(ClusterError::InvalidOptions)?);
+            config.profile =
+                root.join(profile.strip_prefix(&self.directory).expect("a profile is in the cluster directory"));
             config.instance = id.to_string();
             config.write_file(&self.get_config_path(id))?;
         }
@@ -110,7 +111,9 @@ impl Cluster {
     }
 }
 
-pub(crate) fn find_planner_name(registry: &Registry) -> Result<&str, String> {
-    let planner = registry.principals.values().find(|principal| principal.roles.contains(&Role::Planner));
+/// Returns the planner that has the name of `instance`, or else the first one. Sites that share no principal share no key.
+pub(crate) fn find_planner_name(registry: &Registry, instance: ProcessId) -> Result<&str, String> {
+    let planners = registry.principals.values().filter(|principal| principal.roles.contains(&Role::Planner));
+    let planner = planners.min_by_key(|principal| principal.name != instance.to_string());
     Ok(&planner.ok_or("the planner service needs a principal with the planner role")?.name)
 }
