@@ -2,7 +2,7 @@
 //! [`Arrival`], except headers and idle data.
 
 use crate::config::TelemetryFrames;
-use crate::stream::{Arrival, Rejection};
+use crate::stream::{Arrival, Rejection, Splitter};
 use bytes::{Bytes, BytesMut};
 use orbital_frames::FrameError;
 use orbital_frames::tm::{Extracted, PacketExtractor, TmFormat, TmFrame};
@@ -17,7 +17,6 @@ const RECENT_FRAME_COUNT: usize = 64;
 #[derive(Default)]
 struct VirtualChannel {
     extractor: PacketExtractor,
-    next_frame_count: Option<u8>,
     recent_frames: VecDeque<Bytes>,
 }
 
@@ -30,7 +29,7 @@ pub(crate) struct FrameSplitter<'a> {
     /// Since the last valid one.
     invalid_frame_count: usize,
     /// A stream has no marker between frames, so it must end once their boundaries are in doubt.
-    pub is_broken: bool,
+    is_broken: bool,
 }
 
 impl<'a> FrameSplitter<'a> {
@@ -38,36 +37,10 @@ impl<'a> FrameSplitter<'a> {
         Self { config, channels: BTreeMap::new(), buffer: BytesMut::new(), invalid_frame_count: 0, is_broken: false }
     }
 
-    pub fn has_partial_frame(&self) -> bool {
-        !self.buffer.is_empty()
-    }
-
-    pub fn handle_bytes(&mut self, bytes: &[u8]) -> Vec<Arrival> {
-        self.buffer.extend_from_slice(bytes);
-        let mut arrivals = Vec::new();
-        while self.buffer.len() >= self.config.frame_bytes {
-            let frame = self.buffer.split_to(self.config.frame_bytes).freeze();
-            arrivals.extend(self.handle_frame(frame));
-            if self.invalid_frame_count >= MAX_INVALID_FRAME_COUNT {
-                arrivals.extend(self.reject_buffer(Rejection::Disconnected));
-            }
-        }
-        arrivals
-    }
-
     pub fn handle_frame(&mut self, frame: Bytes) -> Vec<Arrival> {
         let result = self.extract_packets(&frame);
         self.invalid_frame_count = if result.is_ok() { 0 } else { self.invalid_frame_count + 1 };
         result.unwrap_or_else(|error| vec![Arrival::Rejected(frame, Rejection::InvalidFrame(error))])
-    }
-
-    /// Ends the stream, and rejects its partial frame and its partial packets.
-    pub fn reject_buffer(&mut self, rejection: Rejection) -> Vec<Arrival> {
-        self.is_broken = true;
-        let fragments =
-            self.channels.values_mut().filter_map(|channel| channel.extractor.take_fragment()).map(convert_result);
-        let partial_frame = Some(self.buffer.split().freeze()).filter(|bytes| !bytes.is_empty());
-        fragments.chain(partial_frame.map(|bytes| Arrival::Rejected(bytes, rejection))).collect()
     }
 
     fn extract_packets(&mut self, bytes: &Bytes) -> Result<Vec<Arrival>, FrameError> {
@@ -83,14 +56,45 @@ impl<'a> FrameSplitter<'a> {
         if channel.recent_frames.contains(bytes) {
             return Ok(Vec::new());
         }
+        let frame_count = channel.extractor.count_missing_frames(&frame);
         let results = channel.extractor.handle_frame(&frame)?;
         channel.recent_frames.push_front(bytes.clone());
         channel.recent_frames.truncate(RECENT_FRAME_COUNT);
-        let expected_count = channel.next_frame_count.replace(frame.frame_count.wrapping_add(1));
-        let frame_count = expected_count.map_or(0, |expected| frame.frame_count.wrapping_sub(expected));
         let cause = Rejection::MissingFrames { virtual_channel: frame.virtual_channel, frame_count };
         let gap = (frame_count > 0).then_some(Arrival::Rejected(Bytes::new(), cause));
         Ok(gap.into_iter().chain(results.into_iter().map(convert_result)).collect())
+    }
+}
+
+impl Splitter for FrameSplitter<'_> {
+    fn is_broken(&self) -> bool {
+        self.is_broken
+    }
+
+    fn has_partial_input(&self) -> bool {
+        !self.buffer.is_empty()
+    }
+
+    fn handle_bytes(&mut self, bytes: &[u8]) -> Vec<Arrival> {
+        self.buffer.extend_from_slice(bytes);
+        let mut arrivals = Vec::new();
+        while self.buffer.len() >= self.config.frame_bytes {
+            let frame = self.buffer.split_to(self.config.frame_bytes).freeze();
+            arrivals.extend(self.handle_frame(frame));
+            if self.invalid_frame_count >= MAX_INVALID_FRAME_COUNT {
+                arrivals.extend(self.reject_buffer(Rejection::Disconnected));
+            }
+        }
+        arrivals
+    }
+
+    /// Ends the stream, and rejects its partial frame and its partial packets.
+    fn reject_buffer(&mut self, rejection: Rejection) -> Vec<Arrival> {
+        self.is_broken = true;
+        let fragments =
+            self.channels.values_mut().filter_map(|channel| channel.extractor.take_fragment()).map(convert_result);
+        let partial_frame = Some(self.buffer.split().freeze()).filter(|bytes| !bytes.is_empty());
+        fragments.chain(partial_frame.map(|bytes| Arrival::Rejected(bytes, rejection))).collect()
     }
 }
 

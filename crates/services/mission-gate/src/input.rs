@@ -3,7 +3,7 @@
 use crate::config::TelemetryFrames;
 use crate::connector::{Connector, IN_FLIGHT_TIMEOUT, sleep_after_stop};
 use crate::frames::FrameSplitter;
-use crate::stream::{Arrival, Rejection, StreamKind, StreamSplitter, split_whole_packets};
+use crate::stream::{Arrival, Rejection, Splitter, StreamKind, StreamSplitter, split_whole_packets};
 use crate::udp::{MAX_DATAGRAM_SIZE, UdpInput};
 use crate::{Endpoint, GateEvent};
 use bytes::Bytes;
@@ -28,41 +28,6 @@ pub(crate) enum Input {
 pub(crate) enum Framing<'a> {
     Packets(StreamKind),
     Frames(&'a TelemetryFrames),
-}
-
-enum Splitter<'a> {
-    Packets(StreamSplitter),
-    Frames(FrameSplitter<'a>),
-}
-
-impl Splitter<'_> {
-    fn is_broken(&self) -> bool {
-        match self {
-            Self::Packets(splitter) => splitter.is_broken,
-            Self::Frames(splitter) => splitter.is_broken,
-        }
-    }
-
-    fn has_partial_input(&self) -> bool {
-        match self {
-            Self::Packets(splitter) => splitter.has_partial_packet(),
-            Self::Frames(splitter) => splitter.has_partial_frame(),
-        }
-    }
-
-    fn handle_bytes(&mut self, bytes: &[u8]) -> Vec<Arrival> {
-        match self {
-            Self::Packets(splitter) => splitter.handle_bytes(bytes),
-            Self::Frames(splitter) => splitter.handle_bytes(bytes),
-        }
-    }
-
-    fn reject_buffer(&mut self, rejection: Rejection) -> Vec<Arrival> {
-        match self {
-            Self::Packets(splitter) => Vec::from_iter(splitter.reject_buffer(rejection)),
-            Self::Frames(splitter) => splitter.reject_buffer(rejection),
-        }
-    }
 }
 
 impl Input {
@@ -146,9 +111,9 @@ async fn read_stream<F: Future<Output = ()>>(
     stop: &CancellationToken,
     handle_arrival: impl Fn(Arrival) -> F,
 ) -> io::Result<()> {
-    let mut splitter = match framing {
-        Framing::Packets(kind) => Splitter::Packets(StreamSplitter::new(kind)),
-        Framing::Frames(config) => Splitter::Frames(FrameSplitter::new(config)),
+    let mut splitter: Box<dyn Splitter + Send> = match framing {
+        Framing::Packets(kind) => Box::new(StreamSplitter::new(kind)),
+        Framing::Frames(config) => Box::new(FrameSplitter::new(config)),
     };
     let mut buffer = vec![0; MAX_DATAGRAM_SIZE];
     let mut result = Ok(());

@@ -49,6 +49,16 @@ pub(crate) enum StreamKind {
     Telemetry { has_zero_fill: bool },
 }
 
+/// Divides the bytes of one connection.
+pub(crate) trait Splitter {
+    /// Returns whether the stream has no known boundary any more, so that the connection must end.
+    fn is_broken(&self) -> bool;
+    fn has_partial_input(&self) -> bool;
+    fn handle_bytes(&mut self, bytes: &[u8]) -> Vec<Arrival>;
+    /// Rejects the bytes that have not been released, if there are any.
+    fn reject_buffer(&mut self, rejection: Rejection) -> Vec<Arrival>;
+}
+
 pub(crate) struct StreamSplitter {
     kind: StreamKind,
     buffer: BytesMut,
@@ -57,8 +67,7 @@ pub(crate) struct StreamSplitter {
     parsed_size: usize,
     /// For each timeout since the last release: its incomplete packet, and the bytes that timed out after it.
     timed_out_prefixes: Vec<Vec<u8>>,
-    /// The stream has no known packet boundary any more, so the connection must end.
-    pub is_broken: bool,
+    is_broken: bool,
 }
 
 /// Returns the packets of `bytes`, if there is at least one and nothing else.
@@ -70,20 +79,19 @@ pub(crate) fn split_whole_packets(mut bytes: Bytes) -> Option<Vec<Bytes>> {
     Some(packets)
 }
 
-impl StreamSplitter {
-    pub fn new(kind: StreamKind) -> Self {
-        let (buffer, packet_sizes, timed_out_prefixes) = Default::default();
-        Self { kind, buffer, packet_sizes, parsed_size: 0, timed_out_prefixes, is_broken: false }
+impl Splitter for StreamSplitter {
+    fn is_broken(&self) -> bool {
+        self.is_broken
     }
 
-    pub fn has_partial_packet(&self) -> bool {
+    fn has_partial_input(&self) -> bool {
         !self.buffer.is_empty()
     }
 
-    pub fn handle_bytes(&mut self, bytes: &[u8]) -> Vec<Arrival> {
+    fn handle_bytes(&mut self, bytes: &[u8]) -> Vec<Arrival> {
         self.buffer.extend_from_slice(bytes);
         if self.is_inside_timed_out_packet() && !self.is_late_remainder() {
-            return Vec::from_iter(self.reject_buffer(Rejection::Ambiguous));
+            return self.reject_buffer(Rejection::Ambiguous);
         }
         let mut arrivals = Vec::new();
         let cause = loop {
@@ -110,8 +118,7 @@ impl StreamSplitter {
         arrivals
     }
 
-    /// Rejects the bytes that have not been released, if there are any.
-    pub fn reject_buffer(&mut self, rejection: Rejection) -> Option<Arrival> {
+    fn reject_buffer(&mut self, rejection: Rejection) -> Vec<Arrival> {
         let bytes = self.buffer.split().freeze();
         let partial_packet = bytes.slice(std::mem::take(&mut self.parsed_size)..);
         self.packet_sizes.clear();
@@ -127,7 +134,14 @@ impl StreamSplitter {
         // Mission control writes whole commands, so its next write starts at a packet boundary.
         self.is_broken |=
             self.kind != StreamKind::Commands || !matches!(rejection, Rejection::Timeout | Rejection::LateRemainder);
-        (!bytes.is_empty()).then_some(Arrival::Rejected(bytes, rejection))
+        Vec::from_iter((!bytes.is_empty()).then_some(Arrival::Rejected(bytes, rejection)))
+    }
+}
+
+impl StreamSplitter {
+    pub fn new(kind: StreamKind) -> Self {
+        let (buffer, packet_sizes, timed_out_prefixes) = Default::default();
+        Self { kind, buffer, packet_sizes, parsed_size: 0, timed_out_prefixes, is_broken: false }
     }
 
     fn is_inside_timed_out_packet(&self) -> bool {
@@ -181,7 +195,7 @@ mod tests {
                 let mut splitter = StreamSplitter::new(kind);
                 let arrivals = stream.chunks(segment_size).flat_map(|segment| splitter.handle_bytes(segment));
                 assert_eq!(Vec::from_iter(arrivals), create_packets(3));
-                assert!(!splitter.has_partial_packet() && !splitter.is_broken);
+                assert!(!splitter.has_partial_input() && !splitter.is_broken);
             }
         }
     }
@@ -195,7 +209,7 @@ mod tests {
         {
             let mut splitter = StreamSplitter::new(StreamKind::Commands);
             assert_eq!(splitter.handle_bytes(&stream), []);
-            assert_eq!(splitter.reject_buffer(Rejection::Timeout), Some(create_rejection(&stream, Rejection::Timeout)));
+            assert_eq!(splitter.reject_buffer(Rejection::Timeout), [create_rejection(&stream, Rejection::Timeout)]);
             assert_eq!(splitter.handle_bytes(&PACKET), expected);
         }
     }
@@ -204,7 +218,7 @@ mod tests {
     fn never_release_inner_command_of_delayed_wrapper() {
         let mut splitter = StreamSplitter::new(StreamKind::Commands);
         assert_eq!(splitter.handle_bytes(&[0x18, 0x0b, 0xc0, 0x00, 0x00, 0x07]), []);
-        splitter.reject_buffer(Rejection::Timeout).unwrap();
+        assert_eq!(splitter.reject_buffer(Rejection::Timeout).len(), 1);
         assert_eq!(splitter.handle_bytes(&PACKET), [create_rejection(&PACKET, Rejection::LateRemainder)]);
         assert_eq!(splitter.handle_bytes(&PACKET), create_packets(1));
     }
@@ -215,7 +229,7 @@ mod tests {
             let mut splitter = StreamSplitter::new(StreamKind::Commands);
             for segment in segments {
                 assert_eq!(splitter.handle_bytes(segment), []);
-                splitter.reject_buffer(Rejection::Timeout).unwrap();
+                assert_eq!(splitter.reject_buffer(Rejection::Timeout).len(), 1);
             }
             assert_eq!(splitter.handle_bytes(&PACKET), [create_rejection(&PACKET, Rejection::LateRemainder)]);
             assert_eq!(splitter.handle_bytes(&PACKET), create_packets(1));
@@ -226,7 +240,7 @@ mod tests {
     fn end_connection_at_packet_that_may_be_inside_timed_out_wrapper() {
         let mut splitter = StreamSplitter::new(StreamKind::Commands);
         assert_eq!(splitter.handle_bytes(&[0x18, 0x0b, 0xc0, 0x00, 0x00, 0x0f]), []);
-        splitter.reject_buffer(Rejection::Timeout).unwrap();
+        assert_eq!(splitter.reject_buffer(Rejection::Timeout).len(), 1);
         assert_eq!(splitter.handle_bytes(&PACKET), [create_rejection(&PACKET, Rejection::Ambiguous)]);
         assert!(splitter.is_broken);
     }

@@ -49,7 +49,8 @@ pub struct TmEncoder {
 /// Extracts the packets of one virtual channel.
 #[derive(Default)]
 pub struct PacketExtractor {
-    next_frame_count: u8,
+    /// `None` before the first frame.
+    next_frame_count: Option<u8>,
     partial_packet: Vec<u8>,
 }
 
@@ -146,6 +147,11 @@ impl TmEncoder {
 }
 
 impl PacketExtractor {
+    /// Counts the frames between the last accepted one and `frame`, modulo 256.
+    pub fn count_missing_frames(&self, frame: &TmFrame<'_>) -> u8 {
+        self.next_frame_count.map_or(0, |expected| frame.frame_count.wrapping_sub(expected))
+    }
+
     /// Omits idle packets. Every other byte of an accepted frame is returned once, now or by a later call.
     pub fn handle_frame(&mut self, frame: &TmFrame<'_>) -> Result<Vec<Extracted>, FrameError> {
         if frame.status & SYNCHRONIZATION_FLAG != 0 {
@@ -159,9 +165,10 @@ impl PacketExtractor {
             pointer => return Err(FrameError::InvalidPointer { pointer: pointer.into(), data_size }),
         };
         let mut results = Vec::new();
-        if std::mem::replace(&mut self.next_frame_count, frame.frame_count.wrapping_add(1)) != frame.frame_count {
+        if self.count_missing_frames(frame) > 0 {
             results.extend(self.take_fragment());
         }
+        self.next_frame_count = Some(frame.frame_count.wrapping_add(1));
         let has_packet_start = !self.partial_packet.is_empty();
         self.partial_packet.extend(continuation);
         // The count has 8 bits, so the packet must also end where this frame says that the next one starts.

@@ -11,7 +11,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 /// A peer on a busy machine may stall for this much wall time, in a disk sync or in the scheduler.
 const MAX_STALL_WALL_MS: f64 = 200.0;
 /// Leaves half of a typical pass to a one-way session at any clock speed.
-const MAX_MIN_SILENCE_MS: u64 = 240_000;
+const MAX_STALL_MS: u64 = 240_000;
+
+/// Returns the mission time for which a peer may stall, at `clock_speed` mission time per wall time.
+pub fn compute_stall_ms(clock_speed: f64) -> u64 {
+    ((MAX_STALL_WALL_MS * clock_speed) as u64).min(MAX_STALL_MS)
+}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
@@ -76,7 +81,7 @@ impl Endpoint {
     /// Sets the mission time per wall time, so that a short stall of the peer's process is not taken for a one-way
     /// pass. Unnecessary at speed 1 and on virtual time.
     pub fn with_clock_speed(self, clock_speed: f64) -> Self {
-        Self { min_silence_ms: ((MAX_STALL_WALL_MS * clock_speed) as u64).min(MAX_MIN_SILENCE_MS), ..self }
+        Self { min_silence_ms: compute_stall_ms(clock_speed), ..self }
     }
 
     /// Replaces the secrets shared with `peer`, newest first. An empty list revokes the peer.

@@ -20,7 +20,7 @@ mod round_trip;
 mod sender;
 
 pub use cipher::{EncryptedFrame, FORMAT_VERSION as FRAME_FORMAT_VERSION, LinkSecret};
-pub use endpoint::{Endpoint, Event, Transmit};
+pub use endpoint::{Endpoint, Event, Transmit, compute_stall_ms};
 pub use frame::{FrameError, check_frame_format};
 
 /// The largest frame on the link, in bytes.

@@ -33,24 +33,8 @@ impl<Reader: BranchReader> ReadPlanner<'_, Reader> {
         let get_epoch = |log| copies.get(&log).cloned().ok_or(Refusal::NotReady);
         match *request {
             Request::GetEntry { log, index, leaf_hash } => self.get_entry(get_epoch(log)?, index, leaf_hash),
-            Request::GetPrefixProof { log, prefix_size, tree_size } => {
-                self.prove_prefix(&*get_epoch(log)?, prefix_size, tree_size)
-            }
             Request::ReadEntries { log, start_index, max_count, .. } => {
                 self.read_entries(get_epoch(log)?, start_index, max_count, Duration::ZERO)
-            }
-            Request::ReadNonFinalEntries { log, start_index, max_count } => {
-                self.read_non_final_entries(&*get_epoch(log)?, start_index, max_count)
-            }
-            Request::ListBranches { log } => self.list_receipts(&*get_epoch(log)?),
-            Request::ReadBranchEntries { tree, start_index, max_count } => {
-                branches::read_branch_entries(get_epoch(tree.log)?, tree, start_index, max_count)
-            }
-            Request::ReadBranchSubmissions { tree, start_index } => {
-                branches::read_branch_submissions(get_epoch(tree.log)?, tree, start_index)
-            }
-            Request::ListBranchOrders { tree, start_index } => {
-                branches::list_branch_orders(get_epoch(tree.log)?, tree, start_index)
             }
             Request::FindCommand { command } => {
                 list_logs(newest_log).try_for_each(|log| get_epoch(log).map(drop))?;
@@ -60,12 +44,6 @@ impl<Reader: BranchReader> ReadPlanner<'_, Reader> {
                 list_logs(newest_log).try_for_each(|log| get_epoch(log).map(drop))?;
                 self.locate_entries(list_logs(newest_log), IndexQuery::Overlaps(query))
             }
-            Request::FindGovernance { log, skip_count } => {
-                self.locate_entries([get_epoch(log)?.log], IndexQuery::Governance { skip_count })
-            }
-            Request::ListIndexedOrders { log, selection } => {
-                Err(Interruption::Query(QueryKind::Index(get_epoch(log)?.log, IndexQuery::Orders(selection))))
-            }
             Request::ListControlEntries { log, start_index, max_count } => {
                 let epoch = get_epoch(log)?;
                 let indexes = start_index..epoch.get_matching_size().max(epoch.active_branch.get_certified_size());
@@ -73,7 +51,7 @@ impl<Reader: BranchReader> ReadPlanner<'_, Reader> {
                     reads::locate_control_entries(&epoch, indexes, max_count).map(Response::Locations)
                 })
             }
-            _ => Err(Refusal::Invalid("only the log's own validators answer this request".into()).into()),
+            _ => self.read_any_copy(request, get_epoch),
         }
     }
 }

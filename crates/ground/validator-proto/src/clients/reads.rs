@@ -57,36 +57,14 @@ impl<Reader: BranchReader> ReadPlanner<'_, Reader> {
                 }
                 self.get_entry(get_epoch(log)?, index, leaf_hash)
             }
-            Request::GetPrefixProof { log, prefix_size, tree_size } => {
-                self.prove_prefix(&*get_epoch(log)?, prefix_size, tree_size)
-            }
             Request::ReadEntries { log, start_index, max_count, wait_ms } => {
                 let wait = Duration::from_millis(wait_ms.min(MAX_WAIT_MS).into()).max(RECEIPT_TIMEOUT);
                 self.set_absence_rule(&*get_epoch(log)?)?;
                 self.read_entries(get_epoch(log)?, start_index, max_count, wait)
             }
-            Request::ReadNonFinalEntries { log, start_index, max_count } => {
-                self.read_non_final_entries(&*get_epoch(log)?, start_index, max_count)
-            }
-            Request::ListBranches { log } => self.list_receipts(&*get_epoch(log)?),
-            Request::ReadBranchEntries { tree, start_index, max_count } => {
-                branches::read_branch_entries(get_epoch(tree.log)?, tree, start_index, max_count)
-            }
-            Request::ReadBranchSubmissions { tree, start_index } => {
-                branches::read_branch_submissions(get_epoch(tree.log)?, tree, start_index)
-            }
-            Request::ListBranchOrders { tree, start_index } => {
-                branches::list_branch_orders(get_epoch(tree.log)?, tree, start_index)
-            }
             Request::GetWatermark { log } => self.get_watermark(&*get_epoch(log)?),
             Request::FindCommand { command } => self.search_logs(IndexQuery::Command(command)),
             Request::FindOverlappingOrders(query) => self.search_logs(IndexQuery::Overlaps(query)),
-            Request::FindGovernance { log, skip_count } => {
-                self.locate_entries([get_epoch(log)?.log], IndexQuery::Governance { skip_count })
-            }
-            Request::ListIndexedOrders { log, selection } => {
-                Err(Interruption::Query(QueryKind::Index(get_epoch(log)?.log, IndexQuery::Orders(selection))))
-            }
             Request::ListControlEntries { log, start_index, max_count } => {
                 self.list_control_entries(get_epoch(log)?, start_index, max_count)
             }
@@ -107,6 +85,40 @@ impl<Reader: BranchReader> ReadPlanner<'_, Reader> {
                 let epoch = get_epoch(log)?;
                 answer_in_job(move || note::sign_note(&config, &epoch, size))
             }
+            _ => self.read_any_copy(request, get_epoch),
+        }
+    }
+
+    /// Answers the requests that a log's own validators and its mirrors answer alike.
+    pub(super) fn read_any_copy(
+        &mut self,
+        request: &Request,
+        get_epoch: impl Fn(LogId) -> Result<Arc<EpochView<Reader>>, Refusal>,
+    ) -> Plan {
+        match *request {
+            Request::GetPrefixProof { log, prefix_size, tree_size } => {
+                self.prove_prefix(&*get_epoch(log)?, prefix_size, tree_size)
+            }
+            Request::ReadNonFinalEntries { log, start_index, max_count } => {
+                self.read_non_final_entries(&*get_epoch(log)?, start_index, max_count)
+            }
+            Request::ListBranches { log } => self.list_receipts(&*get_epoch(log)?),
+            Request::ReadBranchEntries { tree, start_index, max_count } => {
+                branches::read_branch_entries(get_epoch(tree.log)?, tree, start_index, max_count)
+            }
+            Request::ReadBranchSubmissions { tree, start_index } => {
+                branches::read_branch_submissions(get_epoch(tree.log)?, tree, start_index)
+            }
+            Request::ListBranchOrders { tree, start_index } => {
+                branches::list_branch_orders(get_epoch(tree.log)?, tree, start_index)
+            }
+            Request::FindGovernance { log, skip_count } => {
+                self.locate_entries([get_epoch(log)?.log], IndexQuery::Governance { skip_count })
+            }
+            Request::ListIndexedOrders { log, selection } => {
+                Err(Interruption::Query(QueryKind::Index(get_epoch(log)?.log, IndexQuery::Orders(selection))))
+            }
+            _ => Err(Refusal::Invalid("only the log's own validators answer this request".into()).into()),
         }
     }
 

@@ -259,10 +259,7 @@ pub(super) async fn approve_command(
     Path(IdParameter { id }): Path<IdParameter>,
     request: SubmissionRequest,
 ) -> SubmissionResponse {
-    let command = get_only_command(&request.signed)?;
-    if command.order.compute_id() != id {
-        return Err(ApiError::from_invalid_request(format!("the submission does not hold command {id}")));
-    }
+    let command = get_named_command(&request.signed, id)?;
     let check = async {
         let signer = request.create_signer_context();
         let effect = request.state.client.check_approval(request.get_center(), &signer, id).await?;
@@ -277,10 +274,7 @@ pub(super) async fn countersign_command(
     Path(IdParameter { id }): Path<IdParameter>,
     request: SubmissionRequest,
 ) -> SubmissionResponse {
-    let command = get_only_command(&request.signed)?;
-    if command.order.compute_id() != id {
-        return Err(ApiError::from_invalid_request(format!("the submission does not hold command {id}")));
-    }
+    let command = get_named_command(&request.signed, id)?;
     let check = async {
         let report = request.state.client.get_command_report(request.get_center(), id).await?;
         let signer = request.create_signer_context();
@@ -310,6 +304,14 @@ pub(super) async fn cancel_command(
     }
     request.authorize_order(cancellation).map_err(ApiError::from_forbidden)?;
     submit_entries(request).await
+}
+
+fn get_named_command(signed: &SignedSubmission, id: CommandId) -> ApiResult<&SignedCommand> {
+    let command = get_only_command(signed)?;
+    if command.order.compute_id() != id {
+        return Err(ApiError::from_invalid_request(format!("the submission does not hold command {id}")));
+    }
+    Ok(command)
 }
 
 fn get_only_command(signed: &SignedSubmission) -> ApiResult<&SignedCommand> {

@@ -2,13 +2,10 @@
 
 use orbital_config::{FrameConfig, MissionClock};
 use orbital_frames::{FrameLink, LOCK_TIMEOUT_MS};
+use orbital_link::compute_stall_ms;
 use orbital_link::modem::{Carrier, FromModem};
 use orbital_protocol::{MissionTime, NodeId};
 use std::net::{SocketAddr, UdpSocket};
-
-/// On an accelerated clock, a peer stays reachable through a stall of this much wall time, up to a maximum.
-const MAX_STALL_WALL_MS: f64 = 200.0;
-const MAX_LOCK_TIMEOUT_MS: u64 = 240_000;
 
 pub(super) struct FrameRadios {
     clock: MissionClock,
@@ -30,7 +27,7 @@ impl FrameRadios {
         config: &FrameConfig,
         addresses: Vec<SocketAddr>,
     ) -> Result<Self, String> {
-        let timeout_ms = ((MAX_STALL_WALL_MS * clock.get_speed()) as u64).clamp(LOCK_TIMEOUT_MS, MAX_LOCK_TIMEOUT_MS);
+        let timeout_ms = compute_stall_ms(clock.get_speed()).max(LOCK_TIMEOUT_MS);
         let create_radio = |address| {
             let link = FrameLink::new(node, config.parameters.clone(), timeout_ms)?;
             Ok(FrameRadio { address, link, rejected_count: 0 })
