@@ -103,7 +103,7 @@ class Client:
         url: str,
         genesis: Genesis,
         key: SecretKey | None,
-        center: int,
+        center: int | str,
         *,
         principal: int | None = None,
         token: str | Callable[[], str] | None = None,
@@ -121,7 +121,6 @@ class Client:
             principal = _find_principal(genesis, key) if key else READER_PRINCIPAL
         self._token = token
         self.principal: int = principal
-        self.center = center
         self.genesis = genesis
         self.verifier = Verifier(genesis)
         self._secret_key = key
@@ -129,7 +128,8 @@ class Client:
         self._request_token = (0, "")
         self._http = create_http_client(url, timeout_s + LONG_POLL_S, tls)
         self._transport = Transport(self._http, self._get_request_token, timeout_s)
-        self._reader = LogReader(self._transport, self.verifier, center)
+        self.center = self.resolve_node(center)
+        self._reader = LogReader(self._transport, self.verifier, self.center)
         self._orders = OrderCodec(self._transport, self._genesis, self.verifier._native)
         self._submitter = Submitter(self._transport, self._reader, principal, self._sign_submission)
 
@@ -169,6 +169,12 @@ class Client:
         """
         return self._transport.send_request("GET", "v1/images")
 
+    def resolve_node(self, node: int | str) -> int:
+        """Return the number of a satellite or center. A string is a name of `orbital serve --names`, which no proof covers."""
+        if not isinstance(node, str):
+            return node
+        return int(self._transport.send_request("GET", "v1/names", {"name": node})["items"][0]["node"])
+
     def submit_entries(self, entries: list[Entry]) -> VerifiedEntry:
         """Log the entries at consecutive indexes, exactly once, and return the last one."""
         return self._submitter.submit_entries("entries", entries)
@@ -194,7 +200,7 @@ class Client:
 
     def search_entries(self, **parameters: str | int | datetime) -> Iterator[VerifiedEntry]:
         """Yield the entries that match, newest first. The parameters are those of the HTTP search."""
-        return self._reader.search_entries(self._convert_period(parameters))
+        return self._reader.search_entries(self._convert_filter(parameters))
 
     def find_packet(self, packet: bytes) -> list[VerifiedEntry]:
         """Return every entry that records this telemetry or command packet.
@@ -211,10 +217,10 @@ class Client:
 
         To resume in another process, save the `cursor` of the last entry.
         """
-        return self._reader.subscribe_entries(cursor, self._convert_period(filters))
+        return self._reader.subscribe_entries(cursor, self._convert_filter(filters))
 
     def issue_command(
-        self, satellite: int, packet: bytes | str, arguments: Json | None = None, **options: Unpack[OrderOptions]
+        self, satellite: int | str, packet: bytes | str, arguments: Json | None = None, **options: Unpack[OrderOptions]
     ) -> str:
         """Sign and log a command, and return its identifier.
 
@@ -223,17 +229,17 @@ class Client:
         return self._issue_order(self._draft_packet_order(satellite, packet, arguments, options), options)
 
     def preview_command(
-        self, satellite: int, packet: bytes | str, arguments: Json | None = None, **options: Unpack[OrderOptions]
+        self, satellite: int | str, packet: bytes | str, arguments: Json | None = None, **options: Unpack[OrderOptions]
     ) -> OrderReview:
         """Return what issue_command would sign, with its forecast. Nothing is logged."""
         return self._preview_orders([self._draft_packet_order(satellite, packet, arguments, options)])[0]
 
-    def issue_software_load(self, satellite: int, image: bytes, **options: Unpack[OrderOptions]) -> str:
+    def issue_software_load(self, satellite: int | str, image: bytes, **options: Unpack[OrderOptions]) -> str:
         self._upload_image(image)
         action = {"kind": "software-load", "image": {"digest": hashlib.sha256(image).hexdigest(), "size": len(image)}}
         return self._issue_order(self._draft_order(satellite, action, **options), options)
 
-    def issue_key_generation(self, satellite: int, **options: Unpack[OrderOptions]) -> str:
+    def issue_key_generation(self, satellite: int | str, **options: Unpack[OrderOptions]) -> str:
         """Let the satellite generate its next key, which `orbital governance draft FILE rekey-satellite ID` registers."""
         return self._issue_order(self._draft_order(satellite, {"kind": "generate-key"}, **options))
 
@@ -337,16 +343,16 @@ class Client:
         return content
 
     def list_bookings(
-        self, *, start: datetime | str | None = None, end: datetime | str | None = None, node: int | None = None
+        self, *, start: datetime | str | None = None, end: datetime | str | None = None, node: int | str | None = None
     ) -> list[Booking]:
         """Return the planned and the requested passes that overlap the period, by default from now on."""
-        parameters = self._convert_period({"from_utc": start, "to_utc": end, "node": node})
+        parameters = self._convert_filter({"from_utc": start, "to_utc": end, "node": node})
         return [Booking.from_json(item) for item in self._fetch_bookings(parameters)["items"]]
 
     def add_booking(
         self,
-        satellite: int,
-        peer: int,
+        satellite: int | str,
+        peer: int | str,
         start: datetime | str,
         end: datetime | str,
         bytes_per_s: int = DEFAULT_BYTES_PER_S,
@@ -355,7 +361,9 @@ class Client:
 
         The pass is "requested" until its station has answered, which list_bookings shows.
         """
-        return self._request_booking("book", satellite, peer, start, end, bytes_per_s)
+        return self._request_booking(
+            "book", self.resolve_node(satellite), self.resolve_node(peer), start, end, bytes_per_s
+        )
 
     def cancel_booking(self, booking: Booking) -> Booking:
         """Ask the planner service to cancel a pass and not to book it again, or withdraw a request for one."""
@@ -363,15 +371,16 @@ class Client:
             "cancel", booking.satellite, booking.peer, booking.start, booking.end, booking.bytes_per_s
         )
 
-    def declare_maintenance(self, center: int, start: datetime | str, end: datetime | str) -> None:
+    def declare_maintenance(self, center: int | str, start: datetime | str, end: datetime | str) -> None:
         """Take a center out of service for a period. It needs the planner role. `get_overview` lists the periods."""
         self._declare_period("maintenance", center, start, end)
 
-    def withdraw_maintenance(self, center: int, start: datetime | str, end: datetime | str) -> None:
+    def withdraw_maintenance(self, center: int | str, start: datetime | str, end: datetime | str) -> None:
         """Remove a period from the center's maintenance and outages."""
         self._declare_period("outage-withdrawal", center, start, end)
 
-    def _declare_period(self, kind: str, node: int, start: datetime | str, end: datetime | str) -> None:
+    def _declare_period(self, kind: str, node: int | str, start: datetime | str, end: datetime | str) -> None:
+        node = self.resolve_node(node)
         start_ms, end_ms = map(self.genesis.convert_to_mission_ms, (start, end))
         self._log_notice({kind: {"node": node, "start_ms": start_ms, "end_ms": end_ms}}, {"node": node})
 
@@ -530,7 +539,7 @@ class Client:
         raise ApiError("unavailable", f"the server reports outcome {expected} without its entry{''.join(failures)}")
 
     def _draft_packet_order(
-        self, satellite: int, packet: bytes | str, arguments: Json | None, options: OrderOptions
+        self, satellite: int | str, packet: bytes | str, arguments: Json | None, options: OrderOptions
     ) -> Json:
         self._orders.refresh_head()
         if isinstance(packet, str):
@@ -542,7 +551,7 @@ class Client:
 
     def _draft_order(
         self,
-        satellite: int,
+        satellite: int | str,
         action: Json,
         *,
         reason: str | None = None,
@@ -558,6 +567,7 @@ class Client:
         on_selection: bool = False,
         attachments: Sequence[str | os.PathLike[str]] = (),
     ) -> Json:
+        satellite = self.resolve_node(satellite)
         overview = self.get_overview()
         incarnations = {item["satellite"]: item["incarnation"] for item in overview["satellites"]}
         start_ms = self._select_time("not_before", not_before, now_ms)
@@ -599,7 +609,9 @@ class Client:
             raise ValueError(f"{name} is given both in UTC and in milliseconds")
         return time_ms if utc is None else self.genesis.convert_to_mission_ms(utc)
 
-    def _convert_period(self, parameters: Json) -> Json:
+    def _convert_filter(self, parameters: Json) -> Json:
+        if "satellite" in parameters:
+            parameters["satellite"] = self.resolve_node(parameters["satellite"])
         for bound in ("from", "to"):
             if (utc := parameters.pop(f"{bound}_utc", None)) is not None:
                 parameters[f"{bound}_ms"] = self._select_time(bound, utc, parameters.get(f"{bound}_ms"))

@@ -56,8 +56,10 @@ class Deployment:
         server = subprocess.Popen(command, cwd=self.directory, text=True, stdout=subprocess.PIPE)
         return server, server.stdout.readline().split()[-1]
 
-    def start_main_server(self):
-        self.server, self.url = self.start_server("--listen", "127.0.0.1:0", "--opportunities", "plan.ionrc")
+    def start_main_server(self, *arguments):
+        self.server, self.url = self.start_server(
+            "--listen", "127.0.0.1:0", "--opportunities", "plan.ionrc", *arguments
+        )
 
     def stop_main_server(self):
         if self.server:

@@ -1,8 +1,12 @@
-"""Names in place of numbers on the command line."""
+"""Names in place of numbers on the command line, over HTTP and in Python."""
 
 import json
 
-from conftest import Deployment
+import httpx
+import pytest
+from conftest import HOUSEKEEPING, Deployment
+
+from orbital_ledger import ApiError
 
 
 def test_accept_names_of_satellites_centers_and_principals(deployment: Deployment) -> None:
@@ -34,3 +38,24 @@ def test_accept_names_of_satellites_centers_and_principals(deployment: Deploymen
         ((*draft, "revoke-principal", "nobody"), "principal nobody does not exist"),
     ]:
         assert expected in deployment.run_orbital(*arguments, *names, check=False).stderr
+
+
+def test_resolve_names_on_the_server(deployment: Deployment) -> None:
+    # Satellite 4 has the number of satellite 1 as its catalog number.
+    (deployment.directory / "served.csv").write_text("node,name\n2,SL-16 R/B\n3,25544\n4,1\n1001,Svalbard\n")
+    deployment.stop_main_server()
+    deployment.start_main_server("--names", "served.csv")
+    client = deployment.create_client("operator-1", center="svalbard")
+    command_id = client.issue_command("SL-16 R/B", HOUSEKEEPING)
+    assert (client.center, client.get_command(command_id).order["satellite"]) == (1001, 2)
+    assert next(client.search_entries(kind="command", satellite="sl 16 r/b")).entry["order"]["satellite"] == 2
+    with pytest.raises(ApiError, match="`Hawk` is neither"):
+        client.issue_command("Hawk", HOUSEKEEPING)
+
+    http = deployment.open_http("auditor")
+    for name, satellite in [("25544", 3), ("1", 1)]:
+        assert http.get(f"/v1/satellites/{name}/history").json()["summary"]["satellite"] == satellite
+    items = http.get("/v1/centers/Svalbard/commands", params={"satellite": "SL-16 R/B"}).json()["items"]
+    assert command_id in [item["id"] for item in items]
+    assert http.get("/v1/centers/Oslo/entries").status_code == 400
+    assert httpx.get(f"{deployment.url}/v1/centers/Oslo/entries").status_code == 401

@@ -78,6 +78,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         anyhow::ensure!(directory.is_dir(), "--search-archive {} is not a directory", directory.display());
     }
     let access = arguments.access.read_options()?;
+    let names = super::names::get_node_names().map_err(anyhow::Error::msg)?;
     orbital_config::initialize_logging();
     let tls = tls_certificate.zip(tls_key).map(|(certificate, key)| TlsFiles { certificate, key });
     let profile_path = match profile {
@@ -93,6 +94,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             let server = Server::bind(options).await?;
             server.set_access_options(access.clone())?;
             server.set_search_retention(retention.clone());
+            server.set_node_names(names.clone());
             if let Some(path) = &opportunities {
                 match server.offer_expediting(path.clone()) {
                     Err(error) if !is_first_start => eprintln!("warning: cannot read the opportunities yet: {error}"),

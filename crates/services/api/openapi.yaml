@@ -50,6 +50,23 @@ paths:
       responses:
         "200": { description: The ID token., content: { application/json: { schema: { type: object, required: [token] } } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/names:
+    get:
+      operationId: listNames
+      summary: The names of satellites and centers that `orbital serve --names` has read. No proof covers them.
+      parameters:
+        - { name: name, in: query, description: Selects the node with this name or number. An unknown or ambiguous name is an error., schema: { type: string } }
+      responses:
+        "200":
+          description: The first name of each node.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [items]
+                properties:
+                  items: { type: array, items: { type: object, required: [node, name], properties: { node: { $ref: "#/components/schemas/Node" }, name: { type: [string, "null"] } } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/session:
     get:
       operationId: getSession
@@ -139,7 +156,7 @@ paths:
         - { name: to_ms, in: query, schema: { $ref: "#/components/schemas/Count" } }
         - *from_utc
         - *to_utc
-        - { name: node, in: query, description: A satellite or center., schema: { $ref: "#/components/schemas/Count" } }
+        - { name: node, in: query, description: A satellite or center., schema: { $ref: "#/components/schemas/NodeOrName" } }
       responses:
         "200":
           description: One item per pass, in order of start.
@@ -214,7 +231,7 @@ paths:
       summary: Find the entries that satisfy every given filter.
       parameters: &search
         - &kind { name: kind, in: query, schema: { $ref: "#/components/schemas/EntryKind" } }
-        - &satellite { name: satellite, in: query, schema: { $ref: "#/components/schemas/Node" } }
+        - &satellite { name: satellite, in: query, schema: { $ref: "#/components/schemas/NodeOrName" } }
         - &client { name: client, in: query, description: The principal that submitted the entry., schema: { type: integer, minimum: 0, maximum: 4294967295 } }
         - &from_ms { name: from_ms, in: query, description: Inclusive., schema: { $ref: "#/components/schemas/Count" } }
         - &to_ms { name: to_ms, in: query, description: Exclusive., schema: { $ref: "#/components/schemas/Count" } }
@@ -333,8 +350,8 @@ paths:
       operationId: listFleetCommands
       summary: The commands of all centers that satisfy every given filter, each once, by the time of their first entry.
       parameters: &commandFilters
-        - { name: center, in: query, description: A center that logged the order., schema: { $ref: "#/components/schemas/Node" } }
-        - { name: satellite, in: query, schema: { $ref: "#/components/schemas/Node" } }
+        - { name: center, in: query, description: A center that logged the order., schema: { $ref: "#/components/schemas/NodeOrName" } }
+        - { name: satellite, in: query, schema: { $ref: "#/components/schemas/NodeOrName" } }
         - { name: stage, in: query, explode: false, schema: { type: array, minItems: 1, items: { $ref: "#/components/schemas/Stage" } } }
         - { name: class, in: query, schema: { enum: [routine, hazardous] } }
         - { name: id_prefix, in: query, description: The first digits of the identifier. Several commands can share them., schema: { type: string, pattern: "^[0-9a-fA-F]{1,64}$" } }
@@ -354,7 +371,7 @@ paths:
         "200": { description: One page., content: { application/json: { schema: { $ref: "#/components/schemas/CommandPage" } } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/satellites/{satellite}/history:
-    parameters: [{ name: satellite, in: path, required: true, schema: { $ref: "#/components/schemas/Node" } }]
+    parameters: [{ name: satellite, in: path, required: true, schema: { $ref: "#/components/schemas/NodeOrName" } }]
     get:
       operationId: proveHistory
       summary: Every command that the satellite ran in a period, its signers, and the proof that none is left out.
@@ -496,7 +513,7 @@ paths:
       operationId: getCampaign
       summary: Every command of a campaign, in order.
       parameters:
-        - { name: center, in: query, description: "Where the caller would log a cancellation; by default at any open center. `actions.cancel` omits the commands that it has cancelled there.", schema: { $ref: "#/components/schemas/Node" } }
+        - { name: center, in: query, description: "Where the caller would log a cancellation; by default at any open center. `actions.cancel` omits the commands that it has cancelled there.", schema: { $ref: "#/components/schemas/NodeOrName" } }
       responses:
         "200":
           description: The campaign.
@@ -540,7 +557,7 @@ components:
   securitySchemes:
     token: { type: http, scheme: bearer, description: "`orbital token` prints one. With --oidc-issuer, an ID token can read." }
   parameters:
-    Center: { name: center, in: path, required: true, schema: { $ref: "#/components/schemas/Node" } }
+    Center: { name: center, in: path, required: true, schema: { $ref: "#/components/schemas/NodeOrName" } }
     Command: { name: id, in: path, required: true, schema: { $ref: "#/components/schemas/Hash" } }
   requestBodies:
     Submission:
@@ -558,6 +575,7 @@ components:
   schemas:
     Count: { type: integer, minimum: 0 }
     Node: { type: integer, minimum: 1, maximum: 65535, description: A center from 1001 to 10000 or else a satellite. }
+    NodeOrName: { anyOf: [{ $ref: "#/components/schemas/Node" }, { type: string, description: A name of `orbital serve --names`. }] }
     Hash: { type: string, pattern: "^[0-9a-fA-F]{64}$" }
     Position: { type: string, pattern: "^[0-9]+:[0-9]+$", description: "EPOCH:INDEX" }
     Status: { enum: [ground-final, root-final, contested, orphaned] }

@@ -115,6 +115,7 @@ impl Server {
             heads,
             consensus: Default::default(),
             centers,
+            node_names: Default::default(),
             index_directory: profile.data_directory.join("search"),
             search_retention: Default::default(),
             indexers: Default::default(),
@@ -134,6 +135,11 @@ impl Server {
     pub fn offer_expediting(&self, path: PathBuf) -> Result<(), ServerError> {
         routes::expediting::read_opportunities(self.state.utc, self.state.opportunity_path.get_or_init(|| path))?;
         Ok(())
+    }
+
+    /// Lets `names` stand for the numbers of nodes. Only a first call, before [`Self::serve_requests`], has an effect.
+    pub fn set_node_names(&self, names: orbital_contact_plan::NodeNames) {
+        self.state.node_names.get_or_init(|| names);
     }
 
     /// Replaces the default retention. Only a first call, before [`Self::serve_requests`], has an effect.

@@ -38,6 +38,7 @@ pub(crate) struct ServerState {
     pub home_center: NodeId,
     /// The centers for which the profile has addresses.
     pub centers: Vec<NodeId>,
+    pub node_names: OnceLock<orbital_contact_plan::NodeNames>,
     pub index_directory: PathBuf,
     pub search_retention: OnceLock<crate::SearchRetention>,
     pub indexers: Mutex<HashMap<LogId, Arc<Indexer>>>,

@@ -34,7 +34,7 @@ export function useOverview(): Overview {
 /** Polls `path`. By default responses are stored by path, so a slow response never replaces that of another path. */
 export function usePolledQuery<T>(
   path: string,
-  options: { queryKey?: string[]; refetchInterval?: number } = {},
+  options: { queryKey?: string[]; refetchInterval?: number | false; staleTime?: number } = {},
 ): UseQueryResult<T> {
   const { token } = useSession();
   return useQuery({ queryKey: [path], queryFn: ({ signal }) => fetchJson<T>(token, path, { signal }), ...options });

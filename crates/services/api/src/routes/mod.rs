@@ -14,6 +14,7 @@ mod events;
 pub(crate) mod expediting;
 mod fleet;
 mod images;
+mod names;
 mod review;
 mod search;
 mod session;
@@ -109,10 +110,12 @@ pub(crate) fn create_router(state: Arc<ServerState>) -> Router {
     let monitoring_routes = Router::new()
         .route("/metrics", get(fleet::get_metrics))
         .route("/v1/overview", get(fleet::get_overview))
+        .route("/v1/names", get(names::list_names))
         .route("/v1/session", get(session::get_session))
         .route_layer(add_utc_fields.clone())
         .route_layer(require_token(HeadPolicy::LastConfirmed));
-    Router::new()
+    let replace_node_names = middleware::map_request_with_state(Arc::clone(&state), names::replace_node_names);
+    let routes = Router::new()
         .route("/v1/passes", get(fleet::list_passes))
         .route("/v1/bookings", get(bookings::list_bookings))
         .route("/v1/centers/{center}/bookings", post(bookings::request_bookings))
@@ -164,7 +167,8 @@ pub(crate) fn create_router(state: Arc<ServerState>) -> Router {
         .method_not_allowed_fallback(reject_method)
         .fallback(async || ApiError::from_not_found("no such path; /openapi.yaml lists the API"))
         .layer(DefaultBodyLimit::max(MAX_JSON_BYTES))
-        .with_state(state)
+        .with_state(state);
+    Router::new().fallback_service(routes).layer(replace_node_names)
 }
 
 fn serve_file(content_type: &'static str, text: &'static str) -> MethodRouter<Arc<ServerState>> {
@@ -208,6 +212,9 @@ async fn admit_request(
     let caller = token.verify_caller(&state)?;
     if let Some(connection) = request.extensions().get::<ConnectionHandle>() {
         connection.mark_authenticated(caller.0);
+    }
+    if let Some(names::UnresolvedName(reason)) = request.extensions().get() {
+        return Err(ApiError::from_invalid_request(reason));
     }
     let permit = caller.acquire_permit(&state.request_quota, "concurrent requests")?;
     request.extensions_mut().insert(caller);

@@ -1,6 +1,7 @@
 // Every signed field of a campaign's orders: once if all orders agree on it, and otherwise as a column.
 
 import type { VNode } from "preact";
+import { NodeLabel } from "../fleet/names";
 import type { CampaignRow } from "../signing/operations";
 import { Fields, Table } from "../ui/elements";
 import { CommandLink, Forecast, formatImageProgress, formatSigners, Stage } from "./labels";
@@ -32,8 +33,12 @@ export function CampaignTable({ rows }: { rows: CampaignRow[] }): VNode | null {
         getKey={({ order }) => order.id}
         columns={{
           Command: ({ order }) => <CommandLink id={order.id} />,
-          Satellite: ({ order }) =>
-            `${order.satellite}${order.incarnation > 0 ? `, incarnation ${order.incarnation}` : ""}`,
+          Satellite: ({ order }) => (
+            <>
+              <NodeLabel node={order.satellite} />
+              {order.incarnation > 0 && `, incarnation ${order.incarnation}`}
+            </>
+          ),
           Action: ({ order, command }) => <Fields values={describeAction(order, command)} />,
           ...Object.fromEntries(termColumns),
           Predecessor: ({ order }) => (order.predecessor ? <CommandLink id={order.predecessor} /> : "none"),

@@ -1,6 +1,7 @@
 // The hazardous commands that need an operator. The server selects them, for the metrics too.
 
 import type { VNode } from "preact";
+import { NodeLabel } from "../fleet/names";
 import { useOverview } from "../session";
 import type { CommandAlert } from "../types";
 import { Alert } from "../ui/elements";
@@ -28,7 +29,7 @@ export function CommandAlerts(): VNode {
         {heading}:{" "}
         {commands.slice(0, MAX_LINK_COUNT).map(({ id, satellite, obstacle, on_time_probability: probability }) => (
           <span key={id}>
-            <CommandLink id={id} /> (satellite {satellite}
+            <CommandLink id={id} /> (satellite <NodeLabel node={satellite} />
             {obstacle && `, ${formatObstacle(obstacle)}`}
             {kind === "at-risk" && probability !== null && `, ${formatProbability(probability)} on time`}){" "}
           </span>

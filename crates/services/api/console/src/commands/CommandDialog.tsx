@@ -3,6 +3,7 @@
 import type { VNode } from "preact";
 import { useLayoutEffect, useRef } from "preact/hooks";
 import { NextPass, NodeStatus } from "../fleet/health";
+import { NodeLabel } from "../fleet/names";
 import { clearSelection, useSelection } from "../fragment";
 import { ProofButton } from "../lookup/ProofButton";
 import { useOverview, usePolledQuery } from "../session";
@@ -199,7 +200,7 @@ function MissingVotes({ votes }: { votes: PendingVotes | null }): VNode {
         columns={{
           Satellite: (row) => (
             <>
-              {row.satellite} {row.is_silent && <Status severity="bad" text="silent" />}
+              <NodeLabel node={row.satellite} /> {row.is_silent && <Status severity="bad" text="silent" />}
             </>
           ),
           "Next pass": (row) => <NextPass pass={row.next_pass} />,

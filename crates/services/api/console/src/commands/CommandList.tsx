@@ -2,6 +2,7 @@
 
 import type { VNode } from "preact";
 import { formatPath } from "../api";
+import { NodeLabel, useNodeFormatter } from "../fleet/names";
 import { updateFragment, useFragment } from "../fragment";
 import { useOverview, usePolledQuery } from "../session";
 import { getStartDeadline } from "../signing/order";
@@ -64,6 +65,7 @@ function writeFilter(filter: Filter): void {
 
 export function CommandList(): VNode {
   const { satellites, centers } = useOverview();
+  const formatNode = useNodeFormatter();
   const fragment = useFragment();
   const filter = readFilter(fragment);
   const cursors = fragment.get("cursors")?.split(",") ?? [];
@@ -75,6 +77,7 @@ export function CommandList(): VNode {
       value={filter[field]}
       options={options}
       emptyLabel="any"
+      formatOption={field === "satellite" || field === "center" ? formatNode : String}
       onChange={(value) => writeFilter({ ...filter, [field]: value })}
     />
   );
@@ -147,8 +150,8 @@ const CommandTable = ({ commands }: { commands: Command[] }): VNode => (
     columns={{
       Command: (row) => <CommandLink id={row.id} />,
       Stage: (row) => <Stage command={row} />,
-      Satellite: (row) => row.command.order.satellite,
-      Center: (row) => (row.claimed_location ?? row.location).log.center,
+      Satellite: (row) => <NodeLabel node={row.command.order.satellite} />,
+      Center: (row) => <NodeLabel node={(row.claimed_location ?? row.location).log.center} />,
       Action: (row) => (
         <>
           {row.class}{" "}

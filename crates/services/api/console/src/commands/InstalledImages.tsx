@@ -1,6 +1,7 @@
 // The image that each satellite has loaded last.
 
 import type { VNode } from "preact";
+import { NodeLabel } from "../fleet/names";
 import { usePolledQuery } from "../session";
 import type { CommandPage } from "../types";
 import { Table } from "../ui/elements";
@@ -46,7 +47,7 @@ export function InstalledImages(): VNode | null {
         rows={items}
         getKey={(row) => row.satellite}
         columns={{
-          Satellite: (row) => row.satellite,
+          Satellite: (row) => <NodeLabel node={row.satellite} />,
           Image: ({ image, unknown_cause }) =>
             unknown_cause ? (
               <>

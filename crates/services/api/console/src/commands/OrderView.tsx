@@ -3,6 +3,7 @@
 
 import { skipToken, useQuery, type UseQueryResult } from "@tanstack/preact-query";
 import type { ComponentChildren, VNode } from "preact";
+import { NodeLabel } from "../fleet/names";
 import { decodeHex } from "../hex";
 import { usePrincipalName } from "../session";
 import { DEFAULT_TOLERANCE_MS, verifyOrder, type Order } from "../signing/order";
@@ -128,7 +129,11 @@ export function OrderView({ order, command }: { order: Order; command?: Command 
     <div class="order">
       <Fields
         values={{
-          Satellite: `${order.satellite}, incarnation ${order.incarnation}`,
+          Satellite: (
+            <>
+              <NodeLabel node={order.satellite} />, incarnation {order.incarnation}
+            </>
+          ),
           ...describeAction(order, command),
         }}
       />

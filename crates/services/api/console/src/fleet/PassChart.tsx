@@ -7,6 +7,7 @@ import { formatUtc } from "../ui/format";
 import { Panel } from "../ui/Panel";
 import { Status, type Severity } from "../ui/Status";
 import { convertToUnixMs, Time } from "../ui/Time";
+import { NodeLabel } from "./names";
 
 const HOUR_MS = 3_600_000;
 const [PAST_HOURS, FUTURE_HOURS, NARROW_FUTURE_HOURS] = [1, 9, 3];
@@ -48,8 +49,8 @@ const PassTable = ({ rows }: { rows: PassRow[] }): VNode => (
     columns={{
       Start: (row) => <Time timeMs={row.start_ms} />,
       End: (row) => <Time timeMs={row.end_ms} hasOffset={false} />,
-      Satellite: (row) => row.satellite,
-      Peer: (row) => row.peer,
+      Satellite: (row) => <NodeLabel node={row.satellite} />,
+      Peer: (row) => <NodeLabel node={row.peer} />,
       State: (row) => <Status {...row.status} />,
     }}
   />

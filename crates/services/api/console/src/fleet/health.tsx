@@ -6,6 +6,7 @@ import type { Downlink, NodeHealth } from "../types";
 import { Alert, Table } from "../ui/elements";
 import { Status, type Severity } from "../ui/Status";
 import { Time } from "../ui/Time";
+import { NodeLabel, useNodeFormatter } from "./names";
 
 const NODE_SEVERITIES: Record<NodeHealth["state"], Severity> = {
   responsive: "good",
@@ -41,7 +42,7 @@ export function NextPass({ pass }: { pass: Downlink | null }): VNode {
   if (!pass) return <>{has_plan ? "none expected" : "unknown"}</>;
   return (
     <>
-      {pass.start_ms <= time_ms ? "in progress" : <Time timeMs={pass.start_ms} />} at {pass.center}
+      {pass.start_ms <= time_ms ? "in progress" : <Time timeMs={pass.start_ms} />} at <NodeLabel node={pass.center} />
     </>
   );
 }
@@ -58,9 +59,10 @@ export function QuorumStatus(): VNode {
 export function OutageAlerts(): VNode {
   const { health, planner, centers, center_alerts } = useOverview();
   const { quorum, satellites, stations } = health;
+  const formatNode = useNodeFormatter();
   const listDownNodes = (nodes: Record<number, NodeHealth>): string =>
     Object.entries(nodes)
-      .flatMap(([id, { state }]) => (state === "down" || state === "unreachable" ? [id] : []))
+      .flatMap(([id, { state }]) => (state === "down" || state === "unreachable" ? [formatNode(id)] : []))
       .join(", ");
   const quorumEffect = QUORUM_STATES[quorum.state][1];
   const downSatellites = listDownNodes(satellites);
@@ -74,8 +76,8 @@ export function OutageAlerts(): VNode {
       ))}
       {stoppedCenters.length > 0 && (
         <Alert>
-          Centers without a known quorum: {stoppedCenters.map(({ center }) => center).join(", ")}. Their hazardous
-          commands wait unless they are anchored.{" "}
+          Centers without a known quorum: {stoppedCenters.map(({ center }) => formatNode(center)).join(", ")}. Their
+          hazardous commands wait unless they are anchored.{" "}
           {hasAcceptingCenter
             ? "Log new commands and cancellations at another center."
             : "No command, approval, cancellation or outcome can be logged. Commands on board still run."}
@@ -98,7 +100,7 @@ export const StationTable = (): VNode => (
     rows={Object.entries(useOverview().health.stations)}
     getKey={([center]) => center}
     columns={{
-      Center: ([center]) => center,
+      Center: ([center]) => <NodeLabel node={Number(center)} />,
       State: ([, node]) => <NodeStatus node={node} />,
       "Missed in 3 days": ([, node]) =>
         node.observed_pass_count === 0 ? "unknown" : `${node.failed_pass_count} of ${node.observed_pass_count} passes`,

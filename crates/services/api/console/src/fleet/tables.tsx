@@ -8,6 +8,7 @@ import { formatCount, formatDuration, formatPreciseDuration } from "../ui/format
 import { Status } from "../ui/Status";
 import { LastContact, NextPass, NodeStatus } from "./health";
 import { useCentersInMaintenance } from "./maintenance";
+import { NodeLabel } from "./names";
 
 function CenterState({ center, state }: { center: number; state: string }): VNode {
   if (useCentersInMaintenance().includes(center) && state !== "forked") {
@@ -26,7 +27,7 @@ export const CenterTable = (): VNode => (
     rows={useOverview().centers}
     getKey={(row) => row.center}
     columns={{
-      Center: (row) => row.center,
+      Center: (row) => <NodeLabel node={row.center} />,
       Epoch: (row) => row.epoch,
       State: (row) => <CenterState center={row.center} state={row.state} />,
       Validators: (row) => <ValidatorCount center={row} />,
@@ -135,7 +136,7 @@ export function SatelliteTable(): VNode {
           rows={rows.toSorted((left, right) => left.rank - right.rank)}
           getKey={(row) => row.satellite}
           columns={{
-            Satellite: (row) => row.satellite,
+            Satellite: (row) => <NodeLabel node={row.satellite} />,
             State: (row) => (
               <>
                 <NodeStatus node={row.node} /> {row.lacksVotes && <Status severity="bad" text="does not vote" />}{" "}

@@ -1,6 +1,7 @@
 import type { VNode } from "preact";
 import { CommandLink, Stage, UnreadCentersAlert } from "../commands/labels";
 import { PrincipalName } from "../commands/OrderView";
+import { NodeLabel } from "../fleet/names";
 import { decodeHex } from "../hex";
 import { usePolledQuery } from "../session";
 import type { Command, LoggedEntry } from "../types";
@@ -21,7 +22,7 @@ export const EntryView = ({
       values={{
         Position: position,
         Kind: leaf.entry.kind,
-        Satellite: leaf.entry.satellite?.toString(),
+        Satellite: leaf.entry.satellite !== undefined && <NodeLabel node={leaf.entry.satellite} />,
         Command: command_id && <CommandStage id={command_id} />,
         "Entry status": <Status severity={status.endsWith("-final") ? "neutral" : "bad"} text={status} />,
         Logged: <Time timeMs={leaf.time_ms} />,

@@ -7,6 +7,7 @@ import { hasErrorCode } from "../api";
 import { CancellationAlert } from "../commands/labels";
 import { OrderView } from "../commands/OrderView";
 import { useCentersInMaintenance } from "../fleet/maintenance";
+import { useNodeFormatter } from "../fleet/names";
 import { useOverview, useSession } from "../session";
 import type { LoggedEntry } from "../types";
 import { Alert, Select } from "../ui/elements";
@@ -31,6 +32,7 @@ export function Review({ operation, draft, isCurrent, preferredCenter, onEnd }: 
   const { centers } = useOverview();
   const signer = useContext(SignerContext);
   const isStale = useContext(StaleContext);
+  const formatNode = useNodeFormatter();
   const avoided = useCentersInMaintenance();
   const accepting = centers
     .filter(({ center, state }) => state === "accepting" && !avoided.includes(center))
@@ -106,6 +108,7 @@ export function Review({ operation, draft, isCurrent, preferredCenter, onEnd }: 
           label="Log at center"
           value={String(center)}
           options={centers.map((option) => option.center)}
+          formatOption={formatNode}
           onChange={(value) => setCenter(Number(value))}
         />
         <button class="primary" aria-disabled={!canSign} onClick={() => canSign && mutate(signer)}>

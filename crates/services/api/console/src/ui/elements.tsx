@@ -81,17 +81,18 @@ interface SelectProps {
   options: (string | number)[];
   /** The label of an additional option with the empty value. */
   emptyLabel?: string;
+  formatOption?: (option: string | number) => string;
   onChange: (value: string) => void;
 }
 
-export const Select = ({ label, value, options, emptyLabel, onChange }: SelectProps): VNode => (
+export const Select = ({ label, value, options, emptyLabel, formatOption = String, onChange }: SelectProps): VNode => (
   <label>
     {label}
     <select name={label} value={value} onChange={(event) => onChange(event.currentTarget.value)}>
       {emptyLabel && <option value="">{emptyLabel}</option>}
       {options.map((option) => (
         <option key={option} value={String(option)}>
-          {option}
+          {formatOption(option)}
         </option>
       ))}
     </select>
