@@ -34,6 +34,15 @@ and only where that fails the nearest point of agreement. All three run over arr
 With 1,000 swaps and 1,000 altered bytes among a million packets from two overlapping centers, it names 1,995 reordered and 998 altered packets. If every packet repeats each 16,384,
 it names 9,529 reordered and 999 added ones: both centers then fit the same part of the file, and the verdict is right while the names are not minimal.
 
-## Open
+## A gate's copies
 
-A gate's `entries-requeued` event follows its copies, so nothing in the log marks where they start, and they read as reordered. A marker before them, as `relog` has, would fix that.
+An independent tester (a model) found that a correct file failed after a fork: the log has the later digests, then the copies, then new digests, all from one client.
+
+| Option | Result |
+|---|---|
+| One marker before the copies, as `relog` has | A crash, a change of center or the start of a period separates it from them. Without an end, the digests after the copies lose their order against those before |
+| A source per stream tag | The copies share their stream with new digests, and every restart would end the check of the order |
+| The outbox's number for every digest | The exact order, also across centers, but a marker in every submission, or a new leaf format |
+| **A marker in each submission of copies** | It commits with them, and costs one entry per 4,095 copies. Its outbox number joins submissions into a run, and the time of the lost receipt keeps the copies from following much later packets |
+
+A run is ordered against the other digests only within the tolerance, as two centers are.
