@@ -14,7 +14,8 @@ manual archived nothing, as two acceptance scripts showed. A backup kept its gue
 | The data directory's record of the path, and the root head's anchors of the key | every later use, as in the release |
 | A record beside the key file | a new disk before the key's first anchor |
 | `/etc/fstab` and the administrator's mount units | the first use, a first backup, and a mistaken `store init` |
-| The path is in `/mnt` or `/media`, on the root's device | the first use of a file system that is mounted by hand |
+| The path is on the device of the data directory or of the root, and its parent has no marker | the first use of a file system that is mounted by hand |
+| The path is in `/mnt` or `/media`, on the root's device | the same, for a test cluster |
 
 A mount is recognized by its device, because `ReadWritePaths=` binds an empty mount point to itself, and the kernel's table then lists it.
 An automounted path needs no rule, since an access mounts it or fails. A backup creates no parent, and no name that looks like a remote location.
@@ -27,5 +28,9 @@ An automounted path needs no rule, since an access mounts it or fails. A backup 
 | Require `store init` before each new backup | It breaks every script that uses a dated directory |
 | Refuse only missing parents | It misses a location that is the mount point, or directly below it |
 
-**Limit.** The very first use of a file system that no configuration names, outside `/mnt` and `/media`, leaves no evidence anywhere. A validator then archives below the mount point,
-and a backup warns. After the mount the marker is missing, so the alert fires, and after `store init` the archive is filled from the peers.
+**The device.** The names `/mnt` and `/media` missed `/srv/nas`. The data's device alone misses it too if the data has its own disk, so the root's counts as well. A marker in the parent
+admits dated directories after one `store init`, and existing copies are recognized by their objects. Validators on loopback addresses are exempt, because the released
+manual backs such a cluster up to `./backup`, which no rule can tell from an empty mount point.
+
+**Limit.** An unmounted mount point on a third file system, such as a partition `/srv`, looks like a directory of that disk. The copy is then on another file system than the data, though not on the
+intended one. After the mount the marker is missing, so the alert fires and the next backup is refused.
