@@ -28,6 +28,10 @@ registries with every candidate taken as admitted.
 
 The same signatures make a retirement safe in any order: one that would leave no working quorum stays pending, and applies after the dead are retired.
 
+That still let a key take effect that was not on board, after which no outcome of that satellite counted. We first meant to refuse it in `draft`, but a `next_key` reaches
+the ground only in answer to the operation, so that would have refused the released procedure. `draft` now adds `require-proven-key`, with which the root also waits for that satellite's
+signature under the new key. The operation then depends on one satellite's pass, so `--allow-unproven-key` omits the action for a lost or leaked key.
+
 ## A partial admission
 
 Our first rule kept the quorum at two thirds of the members. That is unsafe. Take 21 voters, of which 6 are Byzantine, and a launch of 10, of which
