@@ -192,3 +192,37 @@ fn resembles_remote_location(location: &str) -> bool {
     let first_component = location.split('/').next().unwrap_or(location);
     location.starts_with("//") || location.starts_with(['~', '$']) || first_component.contains([':', '@', '\\'])
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct UnusedHistory(tempfile::TempDir);
+
+    impl DirectoryHistory for UnusedHistory {
+        fn is_unused(&self) -> bool {
+            true
+        }
+
+        fn record_use(&self) -> io::Result<()> {
+            Ok(())
+        }
+
+        fn get_protected_directory(&self) -> Option<&Path> {
+            Some(self.0.path())
+        }
+    }
+
+    #[test]
+    fn start_no_archive_on_the_file_system_of_the_data() {
+        let mount_point = tempfile::tempdir().unwrap();
+        let location = mount_point.path().to_str().unwrap();
+        let history = Arc::new(UnusedHistory(tempfile::tempdir().unwrap()));
+        let directory = MarkedDirectory::new(location, vec![0], Some(history));
+        let error = directory.write_object("object", Vec::new()).unwrap_err();
+        assert!(error.to_string().contains("on the same file system as"), "{error}");
+        assert!(directory.lacks_marker() && std::fs::read_dir(location).unwrap().next().is_none());
+        initialize_directory(location).unwrap();
+        directory.write_object("object", Vec::new()).unwrap();
+    }
+}
