@@ -730,7 +730,7 @@ components:
                 type: object
                 required: [id, outcome, time_ms, record]
                 properties:
-                  outcome: { enum: [executed, failed, effect-unknown, wrong-incarnation] }
+                  outcome: { enum: [executed, forwarded, failed, effect-unknown, wrong-incarnation] }
                   record:
                     type: [object, "null"]
                     required: [order, class, signers, is_authorized, registry_sequence, location, logged_at_ms]
