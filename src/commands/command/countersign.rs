@@ -23,21 +23,28 @@ pub struct CountersignArguments {
 pub async fn countersign_commands(session: &ClientSession, arguments: CountersignArguments) -> anyhow::Result<()> {
     let CountersignArguments { ids, wait } = arguments;
     let submitter = session.client.open_submitter(session.center);
+    let mut logged_count = 0;
     for &id in &ids {
         let countersign_command = async || match submitter.countersign_command(id).await {
             Err(ClientError::CommandRefused(CommandRefusal::AlreadySigned(_))) => Ok(false),
             result => result.map(|_| true),
         };
         let result = session.await_receipt(&submitter, countersign_command()).await;
-        if !result.with_context(|| format!("cannot countersign command {id}"))? {
+        if result.with_context(|| format!("cannot countersign command {id}"))? {
+            logged_count += 1;
+        } else {
             eprintln!("You have already signed command {id}.");
         }
     }
     if wait {
         wait_until_on_board(session, &ids).await?;
     }
-    let result = if wait { "on-board" } else { "logged" };
-    let text = format!("{result}: your signature on {} commands", ids.len());
+    let (result, text) = match logged_count {
+        _ if wait => ("on-board", format!("your signature on {} commands", ids.len())),
+        0 => ("already-signed", "no signature was added".into()),
+        _ => ("logged", format!("your signature on {logged_count} commands")),
+    };
+    let text = format!("{result}: {text}");
     session.print_result(&serde_json::json!({"ids": ids, "result": result}), text)
 }
 
