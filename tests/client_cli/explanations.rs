@@ -264,6 +264,17 @@ fn forecast_two_sweeps_for_draft_while_an_endorsing_center_is_down() {
 }
 
 #[test]
+fn name_start_of_original_as_cause_that_replacement_is_late() {
+    let cluster = start_slow_cluster("validator,gateway");
+    let original = cluster.approve_new_command("--satellite 3 --apid 0x100 --data 01 --execute-at +15min");
+    let options = format!("--satellite 3 --apid 0x100 --data 02 --execute-at +40h --replaces {original}");
+    let output = cluster.run_client(&format!("command issue {options}"));
+    for text in [String::from_utf8_lossy(&output.stderr).into_owned(), get_stdout(output)] {
+        assert!(text.contains("arrive after the start time of another command of its group"), "{text}");
+    }
+}
+
+#[test]
 fn show_no_forecast_of_burn_that_a_pending_operation_voids_in_any_view() {
     for action in ["revoke-principal 2", "close-epoch 1001 0"] {
         let cluster = start_slow_cluster("validator,gateway");

@@ -12,6 +12,7 @@ fn run_one_command_of_each_group_and_prove_which() {
     let default = approve_burn("--satellite 2 --execute-at +40h");
     let alternatives = [(); 2].map(|()| approve_burn(&format!("--satellite 2 --alternative-to {default}")));
     wait_for_stage(&original, "accepted");
+    assert_eq!(cluster.run_json(&format!("command countersign {original}"))["result"], "already-signed");
     let issue_options = format!("command issue --apid 0x100 --data 02 --replaces {original}");
     let error = get_error(cluster.run_client(&format!("{issue_options} --satellite 2")));
     assert!(error.contains("another satellite"), "{error}");
@@ -25,12 +26,20 @@ fn run_one_command_of_each_group_and_prove_which() {
     assert_eq!(status["explanation"]["awaited"], "selection");
     assert_eq!(status["explanation"]["is_run_unknown"], false);
     let select = format!("command select {}", alternatives[1]);
-    assert_eq!(cluster.run_json(&select)["result"], "awaiting-approval");
+    let request = cluster.run_json(&select);
+    assert_eq!(request["result"], "awaiting-approval");
+    assert_eq!(cluster.run_json(&select), request);
     let selection = cluster.run_json(&format!("{select} --as operator-2 --wait"));
     assert_eq!(selection["result"], "selected");
     for (id, stage) in [(&alternatives[1], "executed"), (&alternatives[0], "not-selected"), (&default, "replaced")] {
         wait_for_stage(id, stage);
     }
+
+    let original = approve_burn("--satellite 1 --not-before +400h");
+    let replacement = approve_burn(&format!("--satellite 1 --not-before +401h --replaces {original}"));
+    wait_for_stage(&original, "replaced");
+    let output = cluster.run_client(&format!("command cancel {replacement}"));
+    assert!(String::from_utf8_lossy(&output.stderr).contains(&format!("{original} is replaced")), "{output:?}");
 
     let start = std::time::Instant::now();
     let text = loop {

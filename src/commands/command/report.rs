@@ -65,14 +65,18 @@ impl OrderFormat {
         lines.extend(
             progress.miss_probability.map(|share| format!("if {approval}{:.0}% of passes are missed", 100.0 * share)),
         );
+        let limit = match progress.preemption_time {
+            Some(time) => format!("the start time of another command of its group, {}", self.format_time(time)),
+            None => "its validity window or tolerance".into(),
+        };
         let warning = match forecast.warning {
-            None => "",
-            Some(WindowWarning::MayMissWindow) => {
-                "\nWARNING: if passes are missed, the command, its image or its predecessor arrives after its validity window or tolerance, and it does not run."
-            }
-            Some(WindowWarning::ExpectedToMissWindow) => {
-                "\nWARNING: the command, its image or its predecessor is expected to arrive after its validity window or tolerance, and it then does not run."
-            }
+            None => String::new(),
+            Some(WindowWarning::MayMissWindow) => format!(
+                "\nWARNING: if passes are missed, the command, its image or its predecessor arrives after {limit}, and it does not run."
+            ),
+            Some(WindowWarning::ExpectedToMissWindow) => format!(
+                "\nWARNING: the command, its image or its predecessor is expected to arrive after {limit}, and it then does not run."
+            ),
         };
         Some(format!("  forecast   {}{warning}", lines.join("\n             ")))
     }
@@ -142,10 +146,6 @@ impl OrderFormat {
             .filter(|report| report.is_authorized)
             .map_or(CommandStage::AwaitingApproval, CommandReport::get_copy_stage);
         text.extend(self.format_forecast(view.progress, view.class, stage).map(|forecast| format!("\n{forecast}")));
-        let is_decision = matches!(order.get_group_role(), GroupRole::Replacement | GroupRole::Selection);
-        if is_decision && view.progress.forecast.is_some_and(|forecast| forecast.warning.is_some()) {
-            text += "\nIt must also be on board before another command of its group starts; otherwise that one runs.";
-        }
         if let Some((report, explanation)) = view.report.zip(view.explanation.as_ref()) {
             if explanation.forecast_state == ForecastState::Unknown {
                 text += "\n  forecast   unknown";

@@ -4,7 +4,7 @@ use super::status::{report_command, wait_for_outcome};
 use super::{CommandView, TrackArguments};
 use crate::commands::client_session::{ClientSession, describe_unread_status};
 use anyhow::{Context, ensure};
-use orbital_client::CommandStage;
+use orbital_client::{ClientError, CommandRefusal, CommandStage};
 use orbital_protocol::{CommandId, OutcomeKind, Role};
 
 pub async fn cancel_command(
@@ -19,6 +19,9 @@ pub async fn cancel_command(
     let submitter = session.client.open_submitter(session.center);
     let (cancellation, _) =
         session.await_receipt(&submitter, submitter.cancel_command(&report, session.get_time()?)).await?;
+    if let Some(warning) = report.describe_replaced_member() {
+        eprintln!("warning: {warning}");
+    }
     let instruction =
         format!("you did not sign this hazardous command, so an approver must also run `orbital command cancel {id}`");
     let describe_failure = || describe_unread_status("cancellation", cancellation);
@@ -95,8 +98,17 @@ pub async fn select_command(
 ) -> anyhow::Result<()> {
     require_signer_role(session)?;
     let submitter = session.client.open_submitter(session.center);
-    let (selection, _) =
-        session.await_receipt(&submitter, submitter.select_command(id, ends_all, session.get_time()?)).await?;
+    let now = session.get_time()?;
+    // A repetition follows the earlier selection.
+    let log_selection = async {
+        match submitter.select_command(id, ends_all, now).await {
+            Err(ClientError::CommandRefused(
+                CommandRefusal::AlreadySigned(selection) | CommandRefusal::AlreadyApproved { command: selection, .. },
+            )) => Ok(selection),
+            result => result.map(|(selection, _)| selection),
+        }
+    };
+    let selection = session.await_receipt(&submitter, log_selection).await?;
     let option = if ends_all { " --none" } else { "" };
     let instruction = format!("a second person must also run `orbital command select {id}{option}`");
     let describe_failure = || describe_unread_status("selection", selection);

@@ -75,8 +75,12 @@ pub async fn report_command(
     let is_too_late = report.stage == CommandStage::WindowEnded && !report.was_approved();
     let may_be_late = view.progress.forecast.is_some_and(|forecast| forecast.warning.is_some());
     if !wait && !std::io::stdout().is_terminal() && (is_too_late || may_be_late) {
-        let deadline = session.utc.format_time(view.order.get_start_deadline());
-        eprintln!("warning: command {id} may arrive after its last start time, {deadline}, and then does not run");
+        let (limit, time) = match view.progress.preemption_time {
+            Some(time) => ("the start time of another command of its group", time),
+            None => ("its last start time", view.order.get_start_deadline()),
+        };
+        let time = session.utc.format_time(time);
+        eprintln!("warning: command {id} may arrive after {limit}, {time}, and then does not run");
     }
     warn_of_missing_image(&view);
     session.print_result(&view.to_json(), OrderFormat::new(session)?.format_view(&view)?)?;

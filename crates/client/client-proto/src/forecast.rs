@@ -41,6 +41,10 @@ pub struct CommandProgress {
     /// What the forecast would be if the command has not arrived unnoticed, has not run and is not cancelled.
     #[serde(skip)]
     pub hypothetical_forecast: Option<Forecast>,
+    /// When another command of its group starts instead, if that precedes its own last start time. A warning of the
+    /// forecast is then about this time.
+    #[serde(skip)]
+    pub preemption_time: Option<MissionTime>,
     /// When the command's cancellation is expected on board.
     #[serde(skip)]
     pub cancellation_arrival: Option<MissionTime>,
@@ -327,6 +331,7 @@ impl Client {
                 miss_probability: index.map(|_| health.miss_probability),
                 image_sent_bytes: image.map(|(image, unsent_bytes)| image.size - unsent_bytes),
                 hypothetical_forecast: forecast,
+                preemption_time: subject.decision_deadline.filter(|time| *time < subject.order.get_start_deadline()),
                 next_downlink: downlinks.get(&subject.order.satellite).map(|contact| contact.start.max(now)),
                 missing_quorum: lacks_quorum.then_some(health.quorum),
                 ..CommandProgress::from_evidence(subject.evidence, now)

@@ -321,6 +321,7 @@ impl Explainer<'_> {
             warnings.push(format!("{names} has requested its cancellation, which needs a second signature."));
         }
         if self.status.obstacles.contains(&Obstacle::CancellationPending) {
+            warnings.extend(report.describe_replaced_member());
             let has_old_format = self.state.registry.get_format() < FleetFormat::V4;
             let cause = match report.software_version.filter(|version| *version < SOFTWARE_VERSION) {
                 Some(version) => Some(format!("Its satellite has software version {version}")),

@@ -187,6 +187,21 @@ impl CommandReport {
         })
     }
 
+    /// Returns a warning for a cancellation of this command, if the target has ended an earlier member for it, or may have.
+    pub fn describe_replaced_member(&self) -> Option<String> {
+        let order = &self.command.order;
+        let is_chosen = order.get_group_role() == GroupRole::Replacement || self.has_selection();
+        let is_earlier = |member: &&GroupOrder| {
+            member.revision < order.get_group_revision()
+                && member.role != GroupRole::Alternative
+                && (member.is_open() || member.get_terminal_outcome() == Some(OutcomeKind::Replaced))
+        };
+        let member = self.list_other_members().filter(is_earlier).last();
+        let member = member.filter(|_| is_chosen && self.release.was_deliverable)?;
+        let state = if member.is_open() { "may already be replaced, and then" } else { "is replaced, and" };
+        Some(format!("Command {} {state} does not run even if this one is cancelled.", member.get_id()))
+    }
+
     /// Returns whether two people have signed a selection of this command.
     pub(crate) fn has_selection(&self) -> bool {
         self.group.as_ref().is_some_and(|group| group.list_selections(self.id).next().is_some())

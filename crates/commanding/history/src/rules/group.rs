@@ -1,7 +1,7 @@
 //! Who may replace a command, add an alternative to it, or select among alternatives.
 
 use super::{SignerContext, check_not_cancelled, check_not_finished};
-use crate::{CommandRefusal, CommandReport, GroupOrder, Permission, SignatureEffect};
+use crate::{CommandRefusal, CommandReport, CommandStage, GroupOrder, Permission, SignatureEffect};
 use orbital_protocol::*;
 
 impl SignerContext {
@@ -50,6 +50,7 @@ impl SignerContext {
         let mut requests = group.orders.iter().map(|other| std::slice::from_ref(&other.request));
         let request = requests.find_map(|request| self.find_approvable_request(request, order.clone()));
         if request.is_none() {
+            self.check_new_selection(report, &order)?;
             self.require_role(Role::Operator)?;
         }
         let effect = match (request.is_some(), ends_all) {
@@ -59,6 +60,36 @@ impl SignerContext {
             (false, true) => SignatureEffect::RequestSelectionOfNone,
         };
         Ok((Permission { effect, report, request }, order))
+    }
+
+    /// Fails with the identifier of an earlier selection that makes `selection` redundant. `report` is that of a member.
+    fn check_new_selection(&self, report: &CommandReport, selection: &CommandOrder) -> Result<(), CommandRefusal> {
+        let Some(group) = &report.group else { return Ok(()) };
+        let mut requests = group.orders.iter().map(|other| &other.request);
+        if let Some(request) =
+            requests.find(|request| request.awaits_approval_of(selection) && self.is_signer(&request.signers))
+        {
+            return Err(CommandRefusal::AlreadySigned(request.id));
+        }
+        let decision = group.find_last_decision().map(|decision| &decision.request);
+        let Some(decision) = decision.filter(|decision| decision.command.order.action == selection.action) else {
+            return Ok(());
+        };
+        let registry = &self.state.registry;
+        let is_redundant = match decision.stage {
+            CommandStage::Contested | CommandStage::Orphaned => false,
+            // A target that holds a command may have lost the selection with its disk.
+            CommandStage::Reported(_) => report.outcomes.iter().all(|outcome| outcome.kind != OutcomeKind::Held),
+            // A selection at another center may have a route that this one lacks.
+            _ => {
+                (registry.parameters.has_wan || registry.list_active_centers().count() == 1)
+                    && !report.unread_centers.contains(&decision.location.log.center)
+            }
+        };
+        if is_redundant {
+            return Err(CommandRefusal::AlreadyApproved { command: decision.id, stage: decision.stage });
+        }
+        Ok(())
     }
 
     /// The gate cannot wait for a member that it has lost with its disk, so that must be on board again first.
@@ -155,7 +186,7 @@ impl CommandReport {
 }
 
 fn is_held(member: &GroupOrder) -> bool {
-    member.request.stage == crate::CommandStage::Reported(OutcomeKind::Held)
+    member.request.stage == CommandStage::Reported(OutcomeKind::Held)
 }
 
 fn check_not_started(report: &CommandReport) -> Result<(), CommandRefusal> {

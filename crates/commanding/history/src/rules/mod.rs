@@ -214,19 +214,14 @@ impl SignerContext {
         Ok(boot)
     }
 
-    /// Returns another operator's request that lacks only this principal's approval. It must equal `expected`, since a
-    /// time or a predecessor in it could delay its effect for good.
+    /// Returns another operator's request for `expected` that lacks only this principal's approval.
     fn find_approvable_request<'a>(
         &self,
         requests: &'a [CommandRequest],
-        mut expected: CommandOrder,
+        expected: CommandOrder,
     ) -> Option<&'a CommandRequest> {
-        expected.extensions.needs_approver = true;
         requests.iter().find(|request| {
-            expected.nonce = request.command.order.nonce;
-            expected.extensions.issued_at = request.command.order.extensions.issued_at;
-            request.stage == CommandStage::AwaitingApproval
-                && request.command.order == expected
+            request.awaits_approval_of(&expected)
                 && has_operator(&self.state.registry, &request.signers)
                 && !self.is_signer(&request.signers)
                 && self.has_role(Role::Approver)
@@ -246,6 +241,17 @@ impl SignerContext {
             return Err(CommandRefusal::MissingRole { principal: self.principal, role });
         }
         Ok(())
+    }
+}
+
+impl CommandRequest {
+    /// Its order must equal `expected`, since a time or a predecessor in it could delay its effect for good.
+    fn awaits_approval_of(&self, expected: &CommandOrder) -> bool {
+        let order = &self.command.order;
+        let mut expected = CommandOrder { nonce: order.nonce, ..expected.clone() };
+        expected.extensions.needs_approver = true;
+        expected.extensions.issued_at = order.extensions.issued_at;
+        self.stage == CommandStage::AwaitingApproval && *order == expected
     }
 }
 

@@ -91,6 +91,9 @@ impl fmt::Display for Permission<'_> {
                 " Its campaign can then never be approved, which stops its other commands ({other_count})."
             )?;
         }
+        if is_cancellation && let Some(warning) = self.report.describe_replaced_member() {
+            write!(formatter, " {warning}")?;
+        }
         if !is_cancellation && let Some(request) = self.report.find_open_cancellation() {
             write!(formatter, " {} has requested its cancellation.", request.format_signer_names())?;
         }

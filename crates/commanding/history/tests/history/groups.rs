@@ -140,6 +140,46 @@ fn deny_run_of_alternative_only_until_two_people_select_it() {
 }
 
 #[test]
+fn refuse_repeated_selection_unless_target_may_lack_the_first() {
+    let mut ledger = Ledger::new();
+    let default = ledger.log_burn(HOME);
+    let alternative = log_member(&mut ledger, &default, true, &[OPERATOR, APPROVER]);
+    let selection = draft_selection(&ledger, OPERATOR, &alternative, false).unwrap().1;
+    let list_refusals = |ledger: &Ledger| {
+        [OPERATOR, APPROVER].map(|principal| draft_selection(ledger, principal, &alternative, false).err())
+    };
+    ledger.log_order(OTHER, &selection, &[OPERATOR]);
+    assert_eq!(list_refusals(&ledger), [Some("already-signed"), None]);
+    assert!(draft_selection(&ledger, OPERATOR, &alternative, true).is_ok());
+    ledger.log_order(OTHER, &selection, &[OPERATOR, APPROVER]);
+    assert_eq!(list_refusals(&ledger), [Some("already-approved"); 2]);
+    let mut report = ledger.create_report(&alternative);
+    report.set_unread_centers(&[OTHER.center]);
+    assert!(create_signer(&ledger, OPERATOR).check_selection(&report, false).is_ok());
+    ledger.log_outcome(&selection, OutcomeKind::Executed);
+    assert_eq!(list_refusals(&ledger), [Some("already-approved"); 2]);
+    ledger.log_outcome(&alternative, OutcomeKind::Held);
+    assert_eq!(list_refusals(&ledger)[0], None);
+}
+
+#[test]
+fn warn_that_cancellation_of_replacement_does_not_restore_original() {
+    let mut ledger = Ledger::new();
+    let original = ledger.log_burn(HOME);
+    let replacement = log_member(&mut ledger, &original, false, &[OPERATOR, APPROVER]);
+    let describe_cancellation = |ledger: &Ledger, order: &CommandOrder| {
+        create_signer(ledger, OPERATOR).check_cancellation(&ledger.create_report(order)).unwrap().to_string()
+    };
+    assert!(!describe_cancellation(&ledger, &replacement).contains("replaced"));
+    ledger.finalize_logs();
+    assert!(!describe_cancellation(&ledger, &original).contains("replaced"));
+    assert!(describe_cancellation(&ledger, &replacement).contains("may already be replaced"));
+    ledger.log_outcome(&original, OutcomeKind::Replaced);
+    let expected = format!("Command {} is replaced, and does not run", original.compute_id());
+    assert!(describe_cancellation(&ledger, &replacement).contains(&expected));
+}
+
+#[test]
 fn confirm_held_original_only_once_target_has_reported_its_replacement() {
     let mut ledger = Ledger::new();
     let original = ledger.log_burn(HOME);
