@@ -168,6 +168,15 @@ impl Knowledge {
         self.blocks.contains(&get_block_key(&id.hash))
     }
 
+    /// Records the ancestors of a block that the peer has, from the highest down.
+    pub fn record_chain(&mut self, ancestors: impl Iterator<Item = BlockKey>) {
+        for key in ancestors {
+            if !self.blocks.insert(key) {
+                break;
+            }
+        }
+    }
+
     /// Forgets the blocks other than `kept_blocks`.
     pub fn retain_blocks(&mut self, kept_blocks: impl Iterator<Item = BlockKey>) {
         self.blocks = kept_blocks.filter(|key| self.blocks.contains(key)).collect();

@@ -276,6 +276,12 @@ impl Replica {
             }
             let Some(knowledge) = &mut session.knowledge else { continue };
             knowledge.record_message(message);
+            // The sender may have caught up elsewhere since its summary. It gets votes only for the blocks that it has.
+            if let Message::Block(signed) = message
+                && peer == sender
+            {
+                knowledge.record_chain(self.tree.list_ancestry(&signed.block.parent_hash).map(|node| node.get_key()));
+            }
             if includes_certificates
                 && (progress.committee_epoch, progress.head) != (previous.committee_epoch, previous.head)
             {

@@ -201,3 +201,23 @@ fn start_one_way_pass_at_oldest_block_only_while_stalled() {
     }
     assert!((8..26).contains(&oldest_count), "oldest_count {oldest_count}");
 }
+
+/// The peer's summary lists no block, and it has since received the first one from another node.
+#[test]
+fn send_votes_for_the_ancestors_of_a_block_that_the_peer_has_sent() {
+    let forge = Forge::create_small(LockRule::Unlock);
+    let chain = forge.build_chain(&forge.get_genesis_block(), 1, 2);
+    let mut replica = forge.start_voter(StoredState::Provisioned);
+    deliver(&mut replica, forge.sign_block(&chain[0], None));
+    deliver(&mut replica, forge.create_certificate(Phase::Prepare, &chain[0], &[2, 3, 4]));
+    let (now, peer) = (MissionTime::ZERO, NodeId(999));
+    replica.open_session(now, peer, SessionKind::Pass);
+    replica.handle_message(now, peer, Message::Summary(Default::default()));
+    replica.handle_message(now, peer, forge.sign_block(&chain[1], None));
+    let is_commit_vote =
+        |vote: &Vote| vote.statement == VoteStatement { phase: Phase::Commit, block: chain[0].get_id() };
+    let messages = Vec::from_iter(std::iter::from_fn(|| replica.poll_message(now, peer)));
+    assert!(
+        messages.iter().any(|message| matches!(message, Message::Votes(votes) if votes.iter().any(is_commit_vote)))
+    );
+}
