@@ -275,6 +275,25 @@ impl Simulation {
         self.space.equivocate_as_sequencer(&mut self.context, variant_count);
     }
 
+    /// Uses the key of every gateway and endorser to make one branch of a fork root-final, and to lock satellites on the other.
+    pub(crate) fn split_witness_votes(&mut self, split: crate::space::VoteSplit) {
+        self.context.observer.observe_disruption(self.context.now);
+        self.space.split_witness_votes(&self.context, split);
+    }
+
+    /// Fails if a final head has anchored another branch than the one that [`Self::split_witness_votes`] has made root-final.
+    /// The observer compares only checkpoints of equal size.
+    pub(crate) fn check_witnessed_branch(&self) -> anyhow::Result<()> {
+        let Some(witnessed) = &self.space.disputes.witnessed_checkpoint else { return Ok(()) };
+        for anchor in self.get_observer().list_anchors(witnessed.log).filter(|anchor| anchor.size >= witnessed.size) {
+            anyhow::ensure!(
+                !self.ground.has_holder(anchor) || self.ground.has_holder_of_both(anchor, witnessed),
+                "the final anchor {anchor:?} does not extend the root-final checkpoint {witnessed:?}"
+            );
+        }
+        Ok(())
+    }
+
     pub fn set_endorser_behavior(&mut self, center: NodeId, behavior: EndorserBehavior) {
         self.ground.set_endorser_behavior(center, behavior);
     }

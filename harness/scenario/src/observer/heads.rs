@@ -159,7 +159,7 @@ impl Observer {
     }
 
     /// A witnessed block may be abandoned, so only its checkpoint must agree with the other final ones.
-    pub(super) fn check_record_proof(&mut self, now: MissionTime, proof: &RecordProof) {
+    pub fn check_record_proof(&mut self, now: MissionTime, proof: &RecordProof) {
         if proof.is_witnessed() {
             self.root.witnessed_headers.insert(proof.head.header.compute_id().hash);
             self.check_checkpoint(now, proof.record.checkpoint);

@@ -202,7 +202,7 @@ impl Ground {
         variants.into_iter().map(|(_, items)| items).collect()
     }
 
-    fn forge_endorsement(
+    pub fn forge_endorsement(
         &self,
         context: &Context,
         endorsers: &Endorsers,

@@ -195,8 +195,13 @@ impl Ground {
 
     /// Tests whether any validator of the log of `checkpoint` holds its branch.
     pub fn has_holder(&self, checkpoint: &Checkpoint) -> bool {
-        let mut branches = self.list_validators(checkpoint.log).flat_map(Validator::list_branches);
-        branches.any(|branch| holds_checkpoint(&branch, checkpoint))
+        self.has_holder_of_both(checkpoint, checkpoint)
+    }
+
+    /// Tests whether any validator holds `first` and `second` on one branch.
+    pub fn has_holder_of_both(&self, first: &Checkpoint, second: &Checkpoint) -> bool {
+        let mut branches = self.list_validators(first.log).flat_map(Validator::list_branches);
+        branches.any(|branch| holds_checkpoint(&branch, first) && holds_checkpoint(&branch, second))
     }
 
     /// Lists, for each copy of `log` at an honest validator, the test whether it holds a checkpoint.

@@ -14,6 +14,7 @@ impl RandomRun {
         if let Some(violation) = report.violations.first() {
             bail!("{violation}");
         }
+        simulation.check_witnessed_branch()?;
         let never_final_count = report.telemetry_never_final_count;
         ensure!(never_final_count == 0, "{never_final_count} telemetry samples never became root-final");
         if let Some(operation) = simulation.find_unapplied_operation() {

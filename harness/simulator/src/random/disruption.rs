@@ -61,6 +61,7 @@ pub(super) enum Disruption {
     EquivocatingGateways {
         variant_count: u8,
     },
+    SplitWitnessVotes(crate::space::VoteSplit),
     Endorser(NodeId, EndorserBehavior),
     EndorsementRecordLoss(NodeId, Vec<ValidatorId>),
     /// A queued operation, submitted through this center.
@@ -154,6 +155,10 @@ impl Disruption {
             &Self::PlanChange(center, action) => action.submit_changes(scenario, simulation, center),
             &Self::EquivocatingGateways { variant_count } => {
                 simulation.equivocate_as_sequencer(variant_count);
+                Ok(())
+            }
+            &Self::SplitWitnessVotes(split) => {
+                simulation.split_witness_votes(split);
                 Ok(())
             }
             &Self::Endorser(center, behavior) => {

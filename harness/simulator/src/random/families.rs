@@ -45,6 +45,11 @@ pub(super) fn has_groups(seed: u64) -> bool {
     seed / FAMILY_SEED_COUNT / 8 >= 2
 }
 
+/// From the second million of the fork seeds on, every third one has all centers hacked, and splits the witness votes.
+pub(super) fn has_split_votes(seed: u64) -> bool {
+    seed >= FIRST_FORK_SEED + FAMILY_SEED_COUNT && seed.is_multiple_of(3)
+}
+
 /// From the fourth repetition on.
 pub(super) fn has_limited_principals(seed: u64) -> bool {
     seed / FAMILY_SEED_COUNT / 8 >= 3

@@ -1,6 +1,6 @@
 //! Records which steps of a dispute occur in a run, to show what the random seeds cover.
 
-use orbital_protocol::{BlockId, LogState, NodeId};
+use orbital_protocol::{BlockId, Checkpoint, LogState, NodeId};
 use orbital_root::{Item, Replica};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,6 +10,8 @@ pub enum DisputeStep {
     Resolution,
     /// A disputed log was closed.
     UndecidedTail,
+    /// That tail held entries that were root-final already.
+    RootFinalTail,
     /// A quorum's denials have removed a claim.
     Ruling,
 }
@@ -17,6 +19,8 @@ pub enum DisputeStep {
 #[derive(Default)]
 pub(crate) struct DisputeRecorder {
     pub steps: BTreeSet<DisputeStep>,
+    /// The checkpoint that the attacker of a [`super::VoteSplit`] has made root-final.
+    pub witnessed_checkpoint: Option<Checkpoint>,
     tips: BTreeMap<NodeId, BlockId>,
 }
 
@@ -28,6 +32,11 @@ impl DisputeRecorder {
         }
         if tip.state.chain.logs.values().any(|state| state.is_tail_undecided()) {
             self.steps.insert(DisputeStep::UndecidedTail);
+        }
+        if let Some(Checkpoint { log, size, .. }) = self.witnessed_checkpoint
+            && tip.state.chain.logs.get(&log).is_some_and(|state| state.is_tail_undecided() && state.get_size() < size)
+        {
+            self.steps.insert(DisputeStep::RootFinalTail);
         }
         // Every step starts from a claim or from evidence, and a recovery report builds certificates.
         let has_conflict = |state: &LogState| state.is_disputed() || !state.status.is_active();

@@ -6,6 +6,7 @@ mod effects;
 mod equivocation;
 mod host;
 mod lost_votes;
+mod split_votes;
 
 use crate::context::Context;
 use crate::ground::{ClientEvent, ClientId, Ground, GroundEvent};
@@ -23,6 +24,8 @@ use orbital_protocol::*;
 use orbital_relay::{NodeSetup, Relay};
 use orbital_scenario::FaultKind;
 use rand::RngExt;
+use split_votes::SplitAttack;
+pub use split_votes::VoteSplit;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -84,6 +87,7 @@ pub(crate) struct Space {
     unpolled: BTreeSet<HostId>,
     /// The variant of a forged block that awaits each satellite's next uplink.
     forged_variants: BTreeMap<NodeId, u8>,
+    split_attack: Option<SplitAttack>,
     pub lost_votes: LostVotes,
     pub disputes: DisputeRecorder,
 }
@@ -109,6 +113,7 @@ impl Space {
             wan_session_count: 0,
             unpolled: BTreeSet::new(),
             forged_variants: BTreeMap::new(),
+            split_attack: None,
             lost_votes: LostVotes::default(),
             disputes: DisputeRecorder::default(),
         };
@@ -221,6 +226,7 @@ impl Space {
                         self.choose_twin(context, node, peer);
                     } else if node.is_center() {
                         self.uplink_forged_block(context, ground, node, peer);
+                        self.uplink_split_block(context, ground, node, peer);
                     }
                 }
                 ChannelEvent::Datagram { sender, receiver, datagram } => {

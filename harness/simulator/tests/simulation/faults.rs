@@ -209,6 +209,17 @@ fn keep_promises_with_faulty_endorsers_on_random_seeds() {
     assert_seeds_pass_in_mode((10_000..10_004).chain(100_000_000..100_000_016), FinalityMode::Endorsed);
 }
 
+/// Every third seed has all centers hacked, and makes one branch of a fork root-final before a dispute.
+#[test]
+fn keep_root_final_entries_of_a_disputed_tail_with_every_center_hacked() {
+    let results = check_seeds(0..4, std::num::NonZeroUsize::MIN, |index| {
+        check_seed(101_000_001 + 3 * index, FinalityMode::Endorsed)
+    });
+    assert!(results.values().all(|result| result.verdict == SeedVerdict::Passed), "{results:#?}");
+    let steps = ["observed: dispute RootFinalTail", "observed: dispute Ruling"];
+    assert!(results.values().any(|result| steps.iter().all(|step| result.features.contains(*step))), "{results:#?}");
+}
+
 #[test]
 fn keep_promises_with_two_phases_on_random_seeds() {
     assert_seeds_pass_in_mode(24..40, FinalityMode::TwoPhase);
