@@ -401,6 +401,7 @@ Each entry says who found the bug, its cause, the fix, the test and the cost. Th
 - [A retirement without a WAN could not finish, and then blocked key rotations](bug-retirement-without-wan.md)
 - [The root halts after `block_window` is lowered during a backlog](bug-root-halts-on-slow-uplinks.md)
 - [A rotation could reopen a center whose retirement was in an unread log](bug-rotation-ignores-unread-retirement.md)
+- [A satellite withheld votes from a gateway that had just restarted](bug-votes-withheld-from-restarted-gateway.md)
 - [A satellite dropped the only anchor of a fork's first branch](bug-satellite-drops-forked-anchor.md)
 - [The sequencer stalled after lost disks, and in term 65,536](bug-sequencer-stalls.md)
 - [A silent gateway hid a pending operation from a retirement](bug-silent-gateway-hides-operation.md)

@@ -22,5 +22,6 @@ since it could omit the revocation from either block.
 | **Accept under a later block, and relay the witnessed one** | No format changes |
 
 **The check** counted no pass whose gateway lacked a covering block at the start, which hid this bug unless the block was abandoned during a pass. That excuse is gone.
+By reading, a gateway can still have a command without any such block, if it reaches the center's validators but no node that holds one. The gate then rightly waits. No seed has drawn that.
 
 **Tests.** `deliver_root_final_burn_whose_witnessed_block_is_abandoned`, `accept_command_of_abandoned_block_only_under_a_later_block`, `relay_a_witnessed_block_that_the_new_view_abandons`.

@@ -64,4 +64,17 @@ So the safety of a ruling rests on the root's own tests and model check. `scenar
 
 A slow endorser now [delays no anchor](endorsing-centers.md#when-the-anchor-enters-a-block) and is named without gaps, and a change of the endorsers [pauses nothing](endorsed-rulings.md#following-the-centers).
 The manual keeps replaced validators while a log is disputed, and the seeds' exemption asks the observer. The strategy `equivocate` reaches a ruling on real processes, on a checkpoint that can be root-final.
-The tester has not repeated the test on these changes.
+The tester has not repeated the test on these changes, or on the following.
+
+**One center of two down.** The 240 s were no cost of endorsing. The center returned during a pass, and [a satellite withheld a commit vote](bug-votes-withheld-from-restarted-gateway.md) from it, by a race that
+either mode can lose. With that fixed, no burn of the tester's scenario is over 7 s later than in two phases.
+
+**B at a ruling.** From seed 101,000,000 on, every third fork seed has an attacker with the keys of all gateways and endorsers. It extends one tip with both branches, gets the witness votes of `q - f` honest
+satellites for the first, and adds those of the Byzantine ones. The other satellites get the second branch, endorsed in half of the seeds. The observer sees the certificate at once, and the fleet late or never.
+
+| Of these seeds | Result |
+|---|---|
+| 75, unchanged code | All passed. 39 had root-final entries in an undecided tail, and 21 of those reached a ruling |
+| 20, where a denial names no checkpoint | 7 failed |
+
+The Byzantine satellites' software never casts the forged votes, so nothing binds its denials to them.
