@@ -74,7 +74,7 @@ satellites for the first, and adds those of the Byzantine ones. The other satell
 
 | Of these seeds | Result |
 |---|---|
-| 75, unchanged code | All passed. 39 had root-final entries in an undecided tail, and 21 of those reached a ruling |
+| 83, unchanged code | All passed. 42 had root-final entries in an undecided tail, and 24 of those reached a ruling |
 | 20, where a denial names no checkpoint | 7 failed |
 
 The Byzantine satellites' software never casts the forged votes, so nothing binds its denials to them.

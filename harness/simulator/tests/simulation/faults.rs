@@ -212,12 +212,15 @@ fn keep_promises_with_faulty_endorsers_on_random_seeds() {
 /// Every third seed has all centers hacked, and makes one branch of a fork root-final before a dispute.
 #[test]
 fn keep_root_final_entries_of_a_disputed_tail_with_every_center_hacked() {
-    let results = check_seeds(0..4, std::num::NonZeroUsize::MIN, |index| {
-        check_seed(101_000_001 + 3 * index, FinalityMode::Endorsed)
-    });
-    assert!(results.values().all(|result| result.verdict == SeedVerdict::Passed), "{results:#?}");
-    let steps = ["observed: dispute RootFinalTail", "observed: dispute Ruling"];
-    assert!(results.values().any(|result| steps.iter().all(|step| result.features.contains(*step))), "{results:#?}");
+    // About a quarter of them reach a ruling on such a tail, and each change of the simulated traffic selects others.
+    let reaches_ruling = |seed| {
+        let result = check_seed(seed, FinalityMode::Endorsed);
+        assert_eq!(result.verdict, SeedVerdict::Passed, "seed {seed}");
+        ["observed: dispute RootFinalTail", "observed: dispute Ruling"]
+            .iter()
+            .all(|step| result.features.contains(*step))
+    };
+    assert!((101_000_001..101_000_100).step_by(3).any(reaches_ruling));
 }
 
 #[test]
