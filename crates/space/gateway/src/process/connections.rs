@@ -15,7 +15,7 @@ const MAX_QUEUED_BYTES: usize = 32 << 20;
 const MAX_CLIENT_FRAME_BYTES: usize = 4096;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 const WAN_SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
-const CLIENT_TIMEOUT: Duration = Duration::from_secs(60);
+pub const CLIENT_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum WanFrame {

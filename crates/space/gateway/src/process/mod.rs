@@ -1,5 +1,6 @@
 //! The gateway's process driver. One thread owns the node and its disk; a tokio runtime owns the TCP connections.
 
+mod client_limits;
 mod client_registry;
 mod connections;
 mod ledger_writer;

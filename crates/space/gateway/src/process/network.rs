@@ -1,6 +1,6 @@
 //! The TLS server, the WAN dialers, and who may connect.
 
-use super::{Input, connections};
+use super::{Input, client_limits::ClientLimits, connections};
 use crossbeam_channel::Sender;
 use orbital_config::{GatewayAddress, GatewayConfig, KeySeed, ValidatorAddress};
 use orbital_net::{
@@ -11,13 +11,10 @@ use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 
 const REDIAL_BACKOFF: RedialBackoff = RedialBackoff::new(Duration::from_millis(20), Duration::from_millis(500));
 const LISTENER_RETRY_DELAY: Duration = Duration::from_millis(100);
-/// Each may buffer one upload.
-const MAX_CLIENT_COUNT: usize = 64;
-const MAX_CLIENT_COUNT_PER_PRINCIPAL: usize = MAX_CLIENT_COUNT / 2;
 /// The part of mission time that the node's thread spends on one gateway or validator. A hacked center has eight shares.
 const PEER_PROCESSING_SHARE: f64 = 0.05;
 
@@ -66,8 +63,7 @@ pub struct Network {
     pub client_registry: watch::Sender<Hashed<Registry>>,
     keys: Vec<(Ed25519PublicKey, KeySeed)>,
     inputs: Sender<Input>,
-    client_permits: Semaphore,
-    principal_permits: Mutex<BTreeMap<PrincipalId, Arc<Semaphore>>>,
+    client_limits: ClientLimits,
     clock_speed: f64,
     peer_budgets: Mutex<BTreeMap<PeerKey, Arc<ProcessingBudget>>>,
 }
@@ -83,7 +79,6 @@ impl Network {
         let paths = [&config.node.key].into_iter().chain(&config.node.next_key);
         let seeds: Vec<_> = paths.map(|path| orbital_config::read_key_file(path)).collect::<Result<_, _>>()?;
         let keys = seeds.into_iter().map(|seed| (SecretKeys::from_seed(seed).get_ed25519_key(), seed)).collect();
-        let client_permits = Semaphore::new(MAX_CLIENT_COUNT);
         let client_registry = watch::Sender::new(head.borrow().state.registry.clone());
         Ok(Self {
             client_registry,
@@ -94,8 +89,7 @@ impl Network {
             connected_gateways: watch::Sender::default(),
             keys,
             inputs,
-            client_permits,
-            principal_permits: Mutex::default(),
+            client_limits: ClientLimits::new(connections::CLIENT_TIMEOUT),
             clock_speed,
             peer_budgets: Mutex::default(),
         })
@@ -195,8 +189,7 @@ impl Network {
                 }
                 PeerRole::HeadProbe => connections::serve_head_probe(self, connection).await,
                 PeerRole::Client { principal, may_upload } => {
-                    let _principal_permit = self.get_principal_permits(principal).acquire_owned().await;
-                    let _permit = self.client_permits.acquire().await;
+                    let _permits = self.client_limits.acquire_permits(principal).await?;
                     connections::serve_client(self, connection, principal, may_upload).await
                 }
             }
@@ -211,11 +204,6 @@ impl Network {
     pub fn get_peer_budget(&self, key: PeerKey) -> Arc<ProcessingBudget> {
         let create_budget = || ProcessingBudget::new(PEER_PROCESSING_SHARE * self.clock_speed.max(1.0));
         self.peer_budgets.lock().entry(key).or_insert_with(create_budget).clone()
-    }
-
-    fn get_principal_permits(&self, principal: PrincipalId) -> Arc<Semaphore> {
-        let create_permits = || Arc::new(Semaphore::new(MAX_CLIENT_COUNT_PER_PRINCIPAL));
-        self.principal_permits.lock().entry(principal).or_insert_with(create_permits).clone()
     }
 
     /// Evaluates `condition` at each new head, revocation and address.
