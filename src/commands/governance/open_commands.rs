@@ -8,10 +8,12 @@ use orbital_client::{CommandFollower, CommandScope, UnreadLog};
 use orbital_history::{StateChange, VoidingCause};
 use orbital_protocol::{CommandId, GovernanceAction, GovernanceOperation, RootState, escape_text};
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// A log that yields nothing for this long counts as unread, so that a dead center barely delays a revocation.
 const READ_PROGRESS_TIMEOUT: Duration = Duration::from_secs(3);
+/// New commands can sustain a scan's progress without end, so no read is repeated for their sake after this time.
+const SCAN_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args, Clone, Copy)]
@@ -76,11 +78,28 @@ impl OpenCommands {
     }
 }
 
+/// What a read that has left logs unread has achieved.
+#[derive(Clone, Copy)]
+struct ReadProgress {
+    /// It has advanced in an unread log.
+    has_advanced: bool,
+    /// A lookup has found an entry at any center.
+    has_found_entry: bool,
+}
+
+impl ReadProgress {
+    /// Only an operation that is not urgent waits for a long log beyond [`SCAN_TIMEOUT`].
+    fn justifies_next_read(self, elapsed: Duration, is_urgent: bool) -> bool {
+        if elapsed < SCAN_TIMEOUT { self.has_advanced || self.has_found_entry } else { self.has_advanced && !is_urgent }
+    }
+}
+
 pub struct CommandScanner<'a> {
     session: &'a ClientSession,
     follower: CommandFollower,
     change: StateChange<'a>,
     progress_timeout: Duration,
+    is_urgent: bool,
 }
 
 impl<'a> CommandScanner<'a> {
@@ -94,10 +113,10 @@ impl<'a> CommandScanner<'a> {
         let change = StateChange { context: session.client.get_session().get_context(), before, after };
         // The end of a dead center's log is known only after the request timeout, which bounds each step of a read.
         let closes_epoch = operation.actions.iter().any(|action| matches!(action, GovernanceAction::CloseEpoch { .. }));
-        let progress_timeout =
-            if closes_epoch && !operation.is_urgent() { Duration::MAX } else { READ_PROGRESS_TIMEOUT };
+        let is_urgent = operation.is_urgent();
+        let progress_timeout = if closes_epoch && !is_urgent { Duration::MAX } else { READ_PROGRESS_TIMEOUT };
         let scope = session.get_time().map_or(CommandScope::All, CommandScope::OpenAt);
-        Self { session, follower: session.client.follow_selected_commands(scope), change, progress_timeout }
+        Self { session, follower: session.client.follow_selected_commands(scope), change, progress_timeout, is_urgent }
     }
 
     /// Also warns of each log that could not be read.
@@ -129,6 +148,7 @@ impl<'a> CommandScanner<'a> {
         let logs = Vec::from_iter(self.session.client.get_session().get_head().state.chain.logs.keys().copied());
         let list_indexes = || Vec::from_iter(logs.iter().map(|log| self.follower.get_next_index(*log)));
         let mut previous_indexes = list_indexes();
+        let start_time = Instant::now();
         loop {
             let previous_found_count = self.follower.count_found_entries();
             let mut unread_logs = self.follower.read_logs(self.progress_timeout).await;
@@ -137,9 +157,11 @@ impl<'a> CommandScanner<'a> {
             let has_progress = |unread: &UnreadLog| {
                 logs.binary_search(&unread.log).is_ok_and(|position| indexes[position] > previous_indexes[position])
             };
-            let has_lookup_progress =
-                !unread_logs.is_empty() && self.follower.count_found_entries() > previous_found_count;
-            if !has_lookup_progress && !unread_logs.iter().any(has_progress) {
+            let progress = ReadProgress {
+                has_advanced: unread_logs.iter().any(has_progress),
+                has_found_entry: self.follower.count_found_entries() > previous_found_count,
+            };
+            if unread_logs.is_empty() || !progress.justifies_next_read(start_time.elapsed(), self.is_urgent) {
                 return unread_logs;
             }
             previous_indexes = indexes;
@@ -164,5 +186,24 @@ impl<'a> CommandScanner<'a> {
             VoidedCommand { id: report.id, description, cause: cause.to_string() }
         });
         Ok(commands.collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn end_scan_that_only_new_commands_sustain() {
+        let lookups = ReadProgress { has_advanced: false, has_found_entry: true };
+        assert!(lookups.justifies_next_read(SCAN_TIMEOUT / 2, true));
+        assert!(!lookups.justifies_next_read(SCAN_TIMEOUT, false));
+    }
+
+    #[test]
+    fn let_growing_log_delay_only_operation_that_is_not_urgent() {
+        let flood = ReadProgress { has_advanced: true, has_found_entry: true };
+        assert!(flood.justifies_next_read(SCAN_TIMEOUT, false));
+        assert!(!flood.justifies_next_read(SCAN_TIMEOUT, true));
     }
 }
