@@ -56,6 +56,7 @@ Each area starts with its most important decision.
 - [command-history](command-history.md): An index that evicts nothing, and proof that a list is complete
 - [command-workflow](command-workflow.md): One rule for approvals, a status that invites no second burn, and key rotations that keep burns
 - [campaigns](campaigns.md): One approval for many orders, and what lowered the forecast's error
+- [staged-rollouts](staged-rollouts.md): The gate verifies the previous stage's signed successes
 - [lost-commands](lost-commands.md): Six ways in which an accepted command was lost or late; which limits remain; a smaller gate
 - [courier-fairness](courier-fairness.md): Fair order in the courier's and the gateway's bounded lists
 - [uplink-copies](uplink-copies.md): Logging an uplink whose gateway is lost

@@ -60,17 +60,28 @@ impl Forger<'_> {
         BlockId { committee_epoch: status.committee_epoch, view: status.view, height, hash: Hash(random.random()) }
     }
 
-    /// Claims that `bundle` was executed: once in the name of its target, and once in this node's own.
+    /// Claims that `bundle` was executed: once in the name of its target, and once in this node's own. If it has
+    /// prerequisites, claims their success instead.
     pub fn create_outcomes(&self, now: MissionTime, bundle: &CommandBundle) -> Option<PassMessage> {
         let order = &bundle.get_command().ok()?.order;
         let command = order.compute_id();
         let center = bundle.get_checkpoint().log.center;
-        let sign_outcome = |satellite| {
+        let sign_outcome = |satellite, command| {
             let outcome = Outcome { command, center, satellite, kind: OutcomeKind::Executed, time: now };
             let report = courier::Report::Unchained(outcome.sign(self.replica.get_context(), self.signer));
             courier::ForwardedReport::new(report, u64::MAX)
         };
-        let outcomes = [order.satellite, self.node].map(sign_outcome).to_vec();
+        if !order.list_prerequisites().is_empty() {
+            let others = order.list_prerequisites().iter().filter(|required| required.satellite != self.node);
+            let reports = others.flat_map(|&Prerequisite { satellite, command }| {
+                [satellite, self.node]
+                    .map(|name| courier::PrerequisiteReport { command, forwarded: sign_outcome(name, command) })
+            });
+            let message =
+                courier::CourierMessage::Prerequisites { target: order.satellite, reports: reports.collect() };
+            return Some(PassMessage::Courier(message));
+        }
+        let outcomes = [order.satellite, self.node].map(|name| sign_outcome(name, command)).to_vec();
         (order.satellite != self.node).then_some(PassMessage::Courier(courier::CourierMessage::Reports(outcomes)))
     }
 }

@@ -7,8 +7,8 @@ use orbital_protocol::{MissionTime, NodeId};
 use std::fmt;
 
 const COLUMNS: [&str; 4] = ["submit_s", "center", "satellite", "kind"];
-const OPTIONAL_COLUMNS: [&str; 7] =
-    ["execute_s", "cancel_s", "expire_s", "predecessor", "replaces", "alternative_to", "select_s"];
+const OPTIONAL_COLUMNS: [&str; 8] =
+    ["execute_s", "cancel_s", "expire_s", "predecessor", "replaces", "alternative_to", "select_s", "prerequisite"];
 const OTHER_TIME_UNIT: Qualifier = Qualifier {
     words: &["execute", "cancel", "expire"],
     neutral_values: &[],
@@ -61,6 +61,8 @@ pub struct ScenarioCommand {
     pub alternative_to: Option<usize>,
     /// When the operators select it through the same center.
     pub select_time: Option<MissionTime>,
+    /// The index of an earlier row for another satellite, whose signed success it needs.
+    pub prerequisite: Option<usize>,
 }
 
 impl ScenarioCommand {
@@ -78,6 +80,7 @@ impl ScenarioCommand {
             replaces: None,
             alternative_to: None,
             select_time: None,
+            prerequisite: None,
         }
     }
 
@@ -95,7 +98,7 @@ pub fn parse_commands(text: &str, fleet: FleetSize) -> Result<Vec<ScenarioComman
     })?;
     let [submit_s, center, satellite, kind] =
         COLUMNS.map(|name| table.require_column(&[name]).map_err(|reason| add_expectation(&reason)));
-    let [execute_s, cancel_s, expire_s, predecessor, replaces, alternative_to, select_s] =
+    let [execute_s, cancel_s, expire_s, predecessor, replaces, alternative_to, select_s, prerequisite] =
         OPTIONAL_COLUMNS.map(|name| table.find_column(&[name]));
     let columns = [
         submit_s?,
@@ -109,6 +112,7 @@ pub fn parse_commands(text: &str, fleet: FleetSize) -> Result<Vec<ScenarioComman
         replaces?,
         alternative_to?,
         select_s?,
+        prerequisite?,
     ];
     table.reject_qualifiers(&columns, &[OTHER_TIME_UNIT])?;
     let commands = table.parse_rows(|row| parse_command(row, columns, fleet))?;
@@ -118,6 +122,16 @@ pub fn parse_commands(text: &str, fleet: FleetSize) -> Result<Vec<ScenarioComman
         {
             return Err(format!(
                 "predecessor {predecessor} of command {index} is not an earlier command for its satellite"
+            ));
+        }
+        let can_require = |earlier: &ScenarioCommand| {
+            earlier.satellite != command.satellite
+                && command.kind != CommandKind::Routine
+                && command.get_rival().is_none()
+        };
+        if command.prerequisite.is_some_and(|other| !commands[..index].get(other).is_some_and(can_require)) {
+            return Err(format!(
+                "command {index} must be hazardous and have no rival, and its prerequisite must be an earlier command for another satellite"
             ));
         }
         let can_join = |earlier: &ScenarioCommand| {
@@ -146,7 +160,7 @@ fn parse_kind(field: &str) -> Result<CommandKind, String> {
         .ok_or_else(|| format!("kind `{field}` is not burn, key-rotation, software-load or routine"))
 }
 
-fn parse_command(row: &Row, columns: [Column; 11], fleet: FleetSize) -> Result<ScenarioCommand, String> {
+fn parse_command(row: &Row, columns: [Column; 12], fleet: FleetSize) -> Result<ScenarioCommand, String> {
     let [
         submit_s,
         center,
@@ -159,6 +173,7 @@ fn parse_command(row: &Row, columns: [Column; 11], fleet: FleetSize) -> Result<S
         replaces,
         alternative_to,
         select_s,
+        prerequisite,
     ] = columns;
     let submit_time = parse_time(row, submit_s)?;
     let parse_later_time = |column: Column| {
@@ -208,6 +223,7 @@ fn parse_command(row: &Row, columns: [Column; 11], fleet: FleetSize) -> Result<S
         replaces: parse_index(replaces)?,
         alternative_to: parse_index(alternative_to)?,
         select_time: parse_later_time(select_s)?,
+        prerequisite: parse_index(prerequisite)?,
     })
 }
 
@@ -219,6 +235,7 @@ pub fn format_commands(commands: &[ScenarioCommand]) -> String {
         let indexes = [command.predecessor, command.replaces, command.alternative_to];
         fields.extend(indexes.map(|index| index.map(|index| index.to_string())));
         fields.push(command.select_time.map(|time| time.to_fractional_seconds().to_string()));
+        fields.push(command.prerequisite.map(|index| index.to_string()));
         fields
     };
     let used_indexes =
@@ -283,6 +300,17 @@ mod tests {
         assert_eq!(parse_commands(&format_commands(&commands), FLEET), Ok(commands));
         for row in ["1,1001,2,burn,,1", "1,1001,3,burn,,0"] {
             assert!(parse_commands(&format!("{header}{row}"), FLEET).unwrap_err().contains("not an earlier command"));
+        }
+    }
+
+    #[test]
+    fn parse_prerequisite() {
+        let header = "submit_s,center,satellite,kind,prerequisite\n1,1001,2,software-load,\n";
+        let commands = parse_commands(&format!("{header}1,1001,3,software-load,0\n"), FLEET).unwrap();
+        assert_eq!(commands[1].prerequisite, Some(0));
+        assert_eq!(parse_commands(&format_commands(&commands), FLEET), Ok(commands));
+        for row in ["1,1001,2,burn,0", "1,1001,3,burn,1", "1,1001,3,routine,0"] {
+            assert!(parse_commands(&format!("{header}{row}"), FLEET).unwrap_err().contains("another satellite"));
         }
     }
 

@@ -6,7 +6,7 @@
 use crate::Scenario;
 use orbital_protocol::{
     BootId, ChainPoint, CommandClass, CommandId, CommandOrder, Hash, Leaf, MissionTime, NodeId, OutcomeKind,
-    RootVerifier, SignedLink, check_chain,
+    Prerequisite, RootVerifier, SignedLink, check_chain,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -56,6 +56,9 @@ impl Operators {
         let (mut order, image) = scenario.create_order_until(index, incarnation, validity_end);
         if let Some(predecessor) = scenario.commands[index].predecessor.and_then(|index| self.commands.get(&index)) {
             order.predecessor = Some(predecessor.id);
+        }
+        if let Some(other) = scenario.commands[index].prerequisite.and_then(|index| self.commands.get(&index)) {
+            order.set_prerequisites(&[Prerequisite { satellite: other.order.satellite, command: other.id }]);
         }
         let get_order = |other| match self.commands.get(&other) {
             Some(issued) => issued.order.clone(),

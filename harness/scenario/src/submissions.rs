@@ -3,7 +3,7 @@
 use crate::{CommandKind, FaultKind, Scenario};
 use orbital_protocol::{
     BURN_APID, BlobId, CommandAction, CommandOrder, Entry, FleetSpec, HOUSEKEEPING_APID, Hash, KEY_ROTATION_APID,
-    MissionTime, NodeId, OrderExtensions, PrincipalId, Role, create_telecommand_packet,
+    MissionTime, NodeId, OrderExtensions, Prerequisite, PrincipalId, Role, create_telecommand_packet,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -128,7 +128,7 @@ impl Scenario {
                 (CommandAction::SoftwareLoad { image }, Some(bytes))
             }
         };
-        let order = CommandOrder {
+        let mut order = CommandOrder {
             nonce: (index as u128).to_le_bytes(),
             satellite: command.satellite,
             incarnation,
@@ -145,6 +145,9 @@ impl Scenario {
             },
             action,
         };
+        if let Some(other) = command.prerequisite.map(|index| self.create_order_until(index, 0, validity_end).0) {
+            order.set_prerequisites(&[Prerequisite { satellite: other.satellite, command: other.compute_id() }]);
+        }
         (order, image)
     }
 

@@ -39,10 +39,10 @@ pub fn print_campaign(session: &ClientSession, views: &[CommandView<'_>]) -> any
         views.len()
     )?;
     let groups = views.chunk_by(|left, right| remove_row_fields(left.order) == remove_row_fields(right.order));
-    let descriptions =
-        Vec::from_iter(groups.clone().map(|group| {
-            format!("{}\n  class      {}", format.format_order(&group[0]), format_variant(group[0].class))
-        }));
+    let descriptions = Vec::from_iter(groups.clone().map(|group| {
+        let (fields, prerequisites) = (format.format_order(&group[0]), format_prerequisites(group[0].order, &numbers));
+        format!("{fields}\n  class      {}{prerequisites}", format_variant(group[0].class))
+    }));
     let is_shared =
         |line: &&str| descriptions.iter().all(|description| description.lines().any(|other| other == *line));
     let shared_lines = Vec::from_iter(descriptions[0].lines().skip(1).filter(is_shared));
@@ -81,6 +81,15 @@ pub fn print_campaign(session: &ClientSession, views: &[CommandView<'_>]) -> any
         &serde_json::json!({"id": id, "name": name, "stage_counts": stage_counts, "status_counts": status_counts, "commands": commands}),
         text,
     )
+}
+
+/// `numbers` has the commands of the campaign.
+fn format_prerequisites(order: &CommandOrder, numbers: &HashMap<CommandId, usize>) -> String {
+    let names = Vec::from_iter(order.list_prerequisites().iter().map(|required| {
+        let name = numbers.get(&required.command).map_or(required.command.to_string(), |number| format!("#{number}"));
+        format!("{name} on satellite {}", required.satellite)
+    }));
+    if names.is_empty() { String::new() } else { format!("\n  requires   the success of {}", names.join(", ")) }
 }
 
 fn format_approval_instruction(

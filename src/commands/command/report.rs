@@ -135,6 +135,9 @@ impl OrderFormat {
         if let Some(predecessor) = order.predecessor {
             write!(text, "\n  after      {predecessor}")?;
         }
+        for required in order.list_prerequisites() {
+            write!(text, "\n  requires   the success of {} on satellite {}", required.command, required.satellite)?;
+        }
         if let Some(CampaignLink { name, index, command_count, .. }) = order.extensions.campaign.as_deref() {
             write!(text, "\n  campaign   {}, command {} of {command_count}", quote_text(name), u32::from(*index) + 1)?;
         }

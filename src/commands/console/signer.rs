@@ -127,7 +127,7 @@ fn format_row(view: &CommandView<'_>, format: &OrderFormat) -> String {
         order.satellite,
         format_variant(view.class),
         view.format_action(),
-        order.predecessor.map_or(String::new(), |id| format!("  after {id:.12}")),
+        String::from_iter(order.list_required_commands().map(|id| format!("  after {id:.12}"))),
         format_reason(order)
     )
 }

@@ -166,7 +166,7 @@ async fn expedite_live_command(session: &ClientSession, id: CommandId, arguments
     if on_board > order.get_start_deadline() {
         eprintln!("warning: command {id} arrives after its last start time even so, and then does not run");
     }
-    if order.predecessor.is_some() || matches!(order.action, CommandAction::SoftwareLoad { .. }) {
+    if order.list_required_commands().next().is_some() || matches!(order.action, CommandAction::SoftwareLoad { .. }) {
         eprintln!("warning: the bookings deliver this command alone, without its predecessor or its image");
     }
     Ok(())

@@ -246,7 +246,7 @@ impl Client {
     }
 
     /// Forecasts `reports` and then `other_subjects`, of which each follows its predecessor or has a logged one. A command
-    /// whose votes or predecessor cannot be read gets its evidence, and no forecast.
+    /// whose votes or predecessor cannot be read, or that has prerequisites, gets its evidence, and no forecast.
     async fn forecast_subjects(
         &self,
         reports: &[&CommandReport],
@@ -256,7 +256,7 @@ impl Client {
     ) -> BTreeMap<CommandId, CommandProgress> {
         let (stopped_centers, (reports, mut unknown_ids), gateways) = futures::join!(
             self.list_stopped_centers(reports),
-            self.sort_with_predecessors(reports, &other_subjects),
+            self.sort_with_required_commands(reports, &other_subjects),
             self.fetch_gateway_view(reports, plan, now)
         );
         let head = self.get_session().get_head();
@@ -284,6 +284,7 @@ impl Client {
         }
         pending.retain(|subject| {
             let is_known = votes.contains_key(&subject.get_vote_key(registry))
+                && subject.order.list_prerequisites().is_empty()
                 && subject.order.predecessor.is_none_or(|id| !unknown_ids.contains(&id));
             unknown_ids.extend((!is_known).then_some(subject.id));
             is_known

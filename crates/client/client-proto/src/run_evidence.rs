@@ -37,7 +37,7 @@ impl Client {
         now: MissionTime,
     ) -> Vec<CommandProgress> {
         let (gateways, (sorted, _)) =
-            futures::join!(self.fetch_gateway_view(reports, plan, now), self.sort_with_predecessors(reports, &[]));
+            futures::join!(self.fetch_gateway_view(reports, plan, now), self.sort_with_required_commands(reports, &[]));
         let results = gateways.derive_statuses(self, &Vec::from_iter(sorted.iter().map(AsRef::as_ref)));
         reports.iter().map(|report| CommandProgress::from_evidence(results[&report.id].0, now)).collect()
     }
@@ -150,6 +150,9 @@ impl GatewayView<'_> {
             }
             if let Some((_, predecessor)) = order.predecessor.and_then(|id| results.get(&id)) {
                 evidence.add_predecessor(predecessor, next_change_time);
+            }
+            for (_, status) in order.list_prerequisites().iter().filter_map(|other| results.get(&other.command)) {
+                evidence.add_prerequisite(status, next_change_time);
             }
             results.insert(report.id, (evidence, report.derive_status(state, &evidence, self.now)));
         }

@@ -118,14 +118,15 @@ impl CommandCatalog {
     pub fn list_dependent_commands(&self, command: CommandId, now: MissionTime) -> Vec<CommandId> {
         let mut successors = BTreeMap::<_, BTreeSet<_>>::new();
         for report in self.list_reports().filter(|report| !report.get_stage_at(now).1) {
-            if let Some(predecessor) = report.command.order.predecessor {
-                successors.entry(predecessor).or_default().insert(report.id);
+            for required in report.command.order.list_required_commands() {
+                successors.entry(required).or_default().insert(report.id);
             }
         }
         let mut dependents = Vec::from_iter(successors.remove(&command).unwrap_or_default());
+        let mut listed_ids = BTreeSet::from_iter(dependents.clone());
         let mut index = 0;
         while let Some(id) = dependents.get(index) {
-            dependents.extend(successors.remove(id).unwrap_or_default());
+            dependents.extend(successors.remove(id).into_iter().flatten().filter(|id| listed_ids.insert(*id)));
             index += 1;
         }
         dependents
@@ -180,6 +181,10 @@ fn derive_campaign_statuses(
         let mut evidence = StatusEvidence::default();
         if let Some(predecessor) = report.command.order.predecessor.and_then(|id| statuses.get(&id)) {
             evidence.add_predecessor(predecessor, now.add_ms(1));
+        }
+        for status in report.command.order.list_prerequisites().iter().filter_map(|other| statuses.get(&other.command))
+        {
+            evidence.add_prerequisite(status, now.add_ms(1));
         }
         statuses.insert(report.id, report.derive_status(state, &evidence, now));
     }

@@ -56,14 +56,19 @@ impl StateChange<'_> {
         for report in reports.into_iter().filter(|report| report.is_waiting(now)) {
             match self.find_cause(report) {
                 Some(cause) => voided.push((report, cause)),
-                None => successors.entry(report.command.order.predecessor).or_default().push(report),
+                None => report
+                    .command
+                    .order
+                    .list_required_commands()
+                    .for_each(|id| successors.entry(id).or_default().push(report)),
             }
         }
+        let mut blocked_ids = std::collections::BTreeSet::new();
         let mut index = 0;
         while let Some((report, cause)) = voided.get(index) {
             let id = report.id;
             if !cause.releases_command() {
-                let blocked = successors.remove(&Some(id)).into_iter().flatten();
+                let blocked = successors.remove(&id).into_iter().flatten().filter(|other| blocked_ids.insert(other.id));
                 voided.extend(blocked.map(|successor| (successor, VoidingCause::PredecessorVoided(id))));
             }
             index += 1;

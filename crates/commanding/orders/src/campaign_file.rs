@@ -1,5 +1,6 @@
 //! The TOML or CSV file of a campaign.
 
+use crate::campaign_stages::{StageLinker, Stages};
 use crate::campaign_table::TIME_FIELDS;
 use crate::campaign_table::{RowArguments, split_row};
 use crate::{Dictionaries, DraftContext, OrderError, Schedule, check_packet, parse_time};
@@ -19,6 +20,9 @@ const MAX_COMMANDS_PER_SATELLITE: usize = 128;
 #[serde(deny_unknown_fields)]
 pub struct CampaignFile {
     name: String,
+    /// The satellites of each stage of a rollout.
+    #[serde(default)]
+    stages: Vec<Value>,
     // These are the defaults of the steps.
     reason: Option<String>,
     satellites: Option<Value>,
@@ -81,7 +85,7 @@ impl CampaignFile {
         self.steps.iter().filter_map(|step| step.image.as_deref()).unique()
     }
 
-    /// Returns the campaign's orders, by step and then by satellite, or by satellite if they form sequences. `images` maps [`Self::list_image_paths`].
+    /// Returns the campaign's orders, by stage, step and satellite, or by satellite if they form sequences. `images` maps [`Self::list_image_paths`].
     pub fn draft_orders(
         &self,
         context: &DraftContext,
@@ -93,13 +97,17 @@ impl CampaignFile {
                 format!("a campaign needs a name of 1 to {MAX_NAME_BYTES} bytes, and at least one [[step]]").into()
             );
         }
+        let fleet = Vec::from_iter(context.state.registry.list_satellites());
+        let stages = Stages::parse(&Vec::from_iter(self.stages.iter().map(format_plain)), &fleet, |text| {
+            parse_satellites(text, fleet.clone(), &self.node_names)
+        })?;
         let mut orders = Vec::new();
         let mut step_numbers = Vec::new();
         let mut steps_by_satellite = BTreeMap::new();
         for (step, number) in self.steps.iter().zip(1..) {
             let add_number = |error| OrderError::InvalidInput(format!("step {number}: {error}"));
             let action = step.create_action(&context.state.registry, dictionaries, images).map_err(add_number)?;
-            for order in self.draft_step(step, context, action).map_err(add_number)? {
+            for order in self.draft_step(step, &stages, context, action).map_err(add_number)? {
                 let steps: &mut SatelliteSteps = steps_by_satellite.entry(order.satellite).or_default();
                 steps.append_order(&order, step.independent, context).map_err(add_number)?;
                 orders.push((order, !step.independent));
@@ -110,7 +118,8 @@ impl CampaignFile {
             }
         }
         let registry = &context.state.registry;
-        let has_sequences = orders.iter().all(|(order, _)| order.can_join_sequence(registry));
+        let has_sequences =
+            !stages.has_later_stage() && orders.iter().all(|(order, _)| order.can_join_sequence(registry));
         let mut counts = BTreeMap::<_, usize>::new();
         for ((order, _), number) in orders.iter().zip(step_numbers) {
             let count = counts.entry(order.satellite).or_default();
@@ -123,17 +132,22 @@ impl CampaignFile {
                 )));
             }
         }
+        stages.arrange_orders(&mut orders, context.utc)?;
         if has_sequences {
             arrange_sequences(&mut orders);
         }
         let (mut orders, follows_previous): (Vec<_>, Vec<_>) = orders.into_iter().unzip();
-        link_orders(&self.name, &mut orders, &follows_previous, registry);
+        link_orders(&self.name, &mut orders, &follows_previous, &stages, registry);
+        for order in orders.iter().filter(|order| !order.list_prerequisites().is_empty()) {
+            SignedCommand::create_unsigned(order.clone()).check_limits(registry)?;
+        }
         Ok(orders)
     }
 
     fn draft_step(
         &self,
         step: &Step,
+        stages: &Stages,
         context: &DraftContext,
         action: CommandAction,
     ) -> Result<Vec<CommandOrder>, OrderError> {
@@ -160,12 +174,16 @@ impl CampaignFile {
         };
         let fleet = context.state.registry.list_satellites().into_iter().collect();
         let satellites = step.satellites.as_ref().or(self.satellites.as_ref());
-        let satellites = parse_satellites(&satellites.map(format_plain).unwrap_or_default(), fleet, &self.node_names)?;
+        let satellites = match satellites {
+            None if !self.stages.is_empty() => stages.list_satellites(),
+            _ => parse_satellites(&satellites.map(format_plain).unwrap_or_default(), fleet, &self.node_names)?,
+        };
         let reason = step.reason.as_ref().or(self.reason.as_ref());
-        satellites
-            .into_iter()
-            .map(|satellite| context.draft_order(satellite, action.clone(), schedule, reason.cloned()))
-            .collect()
+        let draft_order = |satellite| {
+            let stage_number = stages.get_stage_number(satellite)?;
+            context.draft_staged_order(satellite, action.clone(), schedule, reason.cloned(), stage_number)
+        };
+        satellites.into_iter().map(draft_order).collect()
     }
 }
 
@@ -230,15 +248,23 @@ fn arrange_sequences(orders: &mut [(CommandOrder, bool)]) {
 }
 
 /// If one order needs an approver then all do, so that no part of a sequence runs before its review.
-fn link_orders(name: &str, orders: &mut [CommandOrder], follows_previous: &[bool], registry: &Registry) {
-    let needs_approver = orders.iter().any(|order| order.needs_two_signers(registry));
+fn link_orders(
+    name: &str,
+    orders: &mut [CommandOrder],
+    follows_previous: &[bool],
+    stages: &Stages,
+    registry: &Registry,
+) {
+    let needs_approver = stages.has_later_stage() || orders.iter().any(|order| order.needs_two_signers(registry));
     let command_count = u16::try_from(orders.len()).expect("the caller has checked MAX_CAMPAIGN_COMMAND_COUNT");
     let mut previous = None;
     let mut last_by_satellite = BTreeMap::new();
+    let mut stage_linker = StageLinker::default();
     for ((order, follows_previous), index) in orders.iter_mut().zip(follows_previous).zip(0..) {
         order.predecessor = if *follows_previous { last_by_satellite.get(&order.satellite).copied() } else { None };
         order.extensions.needs_approver = needs_approver;
         order.extensions.campaign = Some(Box::new(CampaignLink { name: name.into(), index, command_count, previous }));
+        stage_linker.link_order(stages, order);
         previous = Some(order.compute_id());
         last_by_satellite.extend(previous.map(|id| (order.satellite, id)));
     }

@@ -35,6 +35,20 @@ impl DraftContext {
         schedule: Schedule,
         reason: Option<String>,
     ) -> Result<CommandOrder, OrderError> {
+        self.draft_staged_order(satellite, action, schedule, reason, 1)
+    }
+
+    /// Like [`Self::draft_order`]. The default window is `stage_number` times as long, as far as the registry allows.
+    pub(crate) fn draft_staged_order(
+        &self,
+        satellite: NodeId,
+        action: CommandAction,
+        schedule: Schedule,
+        reason: Option<String>,
+        stage_number: u32,
+    ) -> Result<CommandOrder, OrderError> {
+        let max_validity = Duration::from_millis(self.state.registry.parameters.max_command_validity_ms);
+        let default_validity = (DEFAULT_VALIDITY * stage_number).min(max_validity).max(DEFAULT_VALIDITY);
         let resolve_time =
             |time: Option<TimeArgument>| time.map(|time| time.resolve_time(self.utc, self.now)).transpose();
         let not_before = resolve_time(schedule.not_before)?.unwrap_or(self.now);
@@ -52,7 +66,7 @@ impl DraftContext {
             incarnation: self.state.get_incarnation(satellite),
             not_before,
             not_after: resolve_time(schedule.not_after)?
-                .unwrap_or(not_before + schedule.valid_for.unwrap_or(DEFAULT_VALIDITY)),
+                .unwrap_or(not_before + schedule.valid_for.unwrap_or(default_validity)),
             execute_at: resolve_time(schedule.execute_at)?,
             predecessor: None,
             extensions,

@@ -3,6 +3,7 @@
 
 mod attachments;
 mod campaign_file;
+mod campaign_stages;
 mod campaign_table;
 mod conjunction;
 mod dictionaries;

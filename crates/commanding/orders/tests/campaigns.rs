@@ -277,3 +277,43 @@ fn order_routine_campaign_by_satellite_and_allow_it_many_timed_commands() {
     let message = fixture.draft_orders(&with_burn).unwrap_err().to_string();
     assert!(message.contains("step 129: satellite 2 gets more than 128"), "{message}");
 }
+
+const ROLLOUT: &str = r#"
+name = "rollout"
+stages = [3, "1-2", "rest"]
+[[step]]
+packet = "1010c00000010100"
+[[step]]
+packet = "1010c00000010200"
+satellites = [1, 3]
+"#;
+
+#[test]
+fn link_first_steps_of_each_stage_to_last_steps_of_previous_stage() {
+    let orders = Fixture::new().draft_orders(ROLLOUT).unwrap();
+    let find_index = |id| orders.iter().position(|order| order.compute_id() == id).unwrap();
+    let describe_order = |order: &CommandOrder| {
+        let window_hours = order.not_after.get_ms_since(order.not_before) / 3_600_000;
+        (order.satellite.0, window_hours, Vec::from_iter(order.list_required_commands().map(find_index)))
+    };
+    let expected =
+        [(3, 48, vec![]), (3, 48, vec![0]), (1, 96, vec![1]), (2, 96, vec![1]), (1, 96, vec![2]), (4, 144, vec![3, 4])];
+    assert_eq!(Vec::from_iter(orders.iter().map(describe_order)), expected);
+    assert!(orders.iter().all(|order| order.extensions.needs_approver));
+    assert_eq!(verify_campaign(orders[5].compute_id(), &Vec::from_iter(&orders)), Ok(()));
+}
+
+#[test]
+fn refuse_stages_that_overlap_omit_a_satellite_or_cannot_run() {
+    for (old, new, expected) in [
+        ("rest", "all", "satellite 1 is in stages 2 and 3"),
+        ("1-2", "1-2, 9", "stage 2: satellite 9 is not in the fleet"),
+        ("1-2", "soon", "stage 2: satellites is \"soon\""),
+        ("\"1-2\", \"rest\"", "2", "step 2: satellite 1 is in none of the stages"),
+        ("\"rest\"", "4, \"rest\"", "no step is for a satellite of stage 4"),
+        ("[1, 3]", "[1, 3]\nexecute_at = \"+5h\"", "stage 2 must start by 2030-01-01T05:00:01Z"),
+    ] {
+        let message = Fixture::new().draft_orders(&ROLLOUT.replace(old, new)).unwrap_err().to_string();
+        assert!(message.contains(expected), "{message}");
+    }
+}

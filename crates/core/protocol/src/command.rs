@@ -91,6 +91,8 @@ pub enum CommandError {
     TooManyRivals(usize),
     #[error(transparent)]
     Attachment(#[from] AttachmentError),
+    #[error(transparent)]
+    Prerequisite(#[from] PrerequisiteError),
     #[error("{field} has {size} bytes; the limit is {max_size}")]
     TextTooLong { field: &'static str, size: usize, max_size: usize },
     #[error("signature_count {0} is above {MAX_COMMAND_SIGNATURE_COUNT}")]
@@ -254,6 +256,7 @@ impl SignedCommand {
         }
         self.order.check_group_limits(registry)?;
         self.order.check_attachment_limits(registry)?;
+        self.order.check_prerequisite_limits(registry)?;
         if let CommandAction::Packet { bytes } = action
             && !(1..=MAX_COMMAND_PACKET_BYTES).contains(&bytes.len())
         {

@@ -151,6 +151,9 @@ pub struct OrderExtensions {
     /// Needs format 4.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub attachments: Option<Box<[Attachment]>>,
+    /// Needs format 4 and two signers.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub prerequisites: Option<Box<[Prerequisite]>>,
 }
 
 /// The position of an order in a campaign. Each order names the one before it, so the last one commits to all.
@@ -175,6 +178,7 @@ const CAMPAIGN_TAG: u8 = 134;
 const ROUTINE_ONLY_TAG: u8 = 135;
 const GROUP_TAG: u8 = 136;
 const ATTACHMENTS_TAG: u8 = 137;
+const PREREQUISITES_TAG: u8 = 138;
 
 impl BorshSerialize for CommandOrder {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
@@ -191,6 +195,7 @@ impl BorshSerialize for CommandOrder {
             is_routine_only,
             group,
             attachments,
+            prerequisites,
         } = extensions;
         borsh::to_writer(
             &mut *writer,
@@ -206,6 +211,7 @@ impl BorshSerialize for CommandOrder {
         write_extension(writer, ROUTINE_ONLY_TAG, &is_routine_only.then_some(()))?;
         write_extension(writer, GROUP_TAG, group)?;
         write_extension(writer, ATTACHMENTS_TAG, attachments)?;
+        write_extension(writer, PREREQUISITES_TAG, prerequisites)?;
         borsh::to_writer(writer, action)
     }
 }
@@ -226,6 +232,7 @@ impl BorshDeserialize for CommandOrder {
             is_routine_only: read_extension::<()>(reader, &mut tag, ROUTINE_ONLY_TAG)?.is_some(),
             group: read_extension(reader, &mut tag, GROUP_TAG)?,
             attachments: read_extension(reader, &mut tag, ATTACHMENTS_TAG)?,
+            prerequisites: read_extension(reader, &mut tag, PREREQUISITES_TAG)?,
         };
         // An unknown, repeated or misordered extension fails here, as an unknown action.
         let action = borsh::de::EnumExt::deserialize_variant(reader, tag)?;
@@ -273,7 +280,7 @@ impl CommandOrder {
 
     /// Returns whether the order depends on no time inside its window and on no other command.
     pub fn is_unconditional(&self) -> bool {
-        self.execute_at.is_none() && self.predecessor.is_none()
+        self.execute_at.is_none() && self.list_required_commands().next().is_none()
     }
 
     /// Returns whether the target still has the record of `predecessor` at this order's last start time.

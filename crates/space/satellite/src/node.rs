@@ -244,6 +244,7 @@ fn provide_gate_inputs<T>(
         holds_bundle: &|command, bundle| courier.holds_bundle(command, bundle),
         is_cancelled: &|command, signed| courier.is_cancelled(command, signed),
         has_unproven_success: &|command| courier.has_unproven_success(relay.get_setup().node, command),
+        evaluate_prerequisites: &|order| courier.evaluate_prerequisites(order),
     })
 }
 

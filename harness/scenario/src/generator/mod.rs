@@ -173,6 +173,7 @@ fn generate_command(options: &GeneratorOptions, random: &mut ChaCha8Rng) -> Scen
         replaces: None,
         alternative_to: None,
         select_time: None,
+        prerequisite: None,
     }
 }
 

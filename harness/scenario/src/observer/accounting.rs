@@ -103,6 +103,7 @@ impl Observer {
             let mut decisions = self.get_order_record(predecessor)?.decisions.iter();
             start = start.max(decisions.find(|(_, kind)| kind.is_terminal())?.0);
         }
+        start = start.max(self.find_prerequisite_arrival(index, OutcomeKind::is_terminal)?);
         start = start.max(self.find_boot_time(satellite, MissionTime::MAX));
         // A hold lasts until operators answer it.
         if let Some(hold_index) = record.decisions.iter().rposition(|(_, kind)| *kind == OutcomeKind::Held)

@@ -50,6 +50,9 @@ impl Observer {
                 return Err("its predecessor had not run".to_owned());
             }
         }
+        if !self.have_prerequisites_run(&command.order, execution.time) {
+            return Err("its prerequisite had not run".to_owned());
+        }
         self.check_authorization(execution, command)?;
         self.list_cancellations(record).try_for_each(|receipt| self.check_cancellation(execution, command, receipt))
     }

@@ -103,6 +103,7 @@ impl Observer {
         if self.scenario.commands.iter().any(|other| other.get_rival().is_some()) {
             first_time = first_time.max(self.find_group_release(index, end)?);
         }
+        first_time = first_time.max(self.find_prerequisite_arrival(index, OutcomeKind::is_success)?);
         if let Some(predecessor) = command.predecessor {
             let run_time = self.get_order_record(predecessor)?.executions.first()?.time;
             first_time = first_time.max(run_time);

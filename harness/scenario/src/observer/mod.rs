@@ -14,6 +14,7 @@ mod heads;
 mod membership;
 mod misses;
 mod passes;
+mod prerequisites;
 mod reports;
 mod statuses;
 mod timelines;

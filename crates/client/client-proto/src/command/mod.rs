@@ -10,6 +10,7 @@ mod follower;
 mod history;
 mod indexed_orders;
 mod issue;
+mod prerequisites;
 mod report;
 mod time_search;
 mod watermark;

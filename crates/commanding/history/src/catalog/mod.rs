@@ -217,7 +217,7 @@ impl CommandCatalog {
         let mut ids = Vec::from_iter(self.list_requests(&command));
         if let Some((_, order)) = self.find_order(command) {
             let has_ended = self.reports.get(&command).is_some_and(|report| report.get_terminal_outcome().is_some());
-            ids.extend(order.predecessor.filter(|_| !has_ended));
+            ids.extend(order.list_required_commands().filter(|_| !has_ended));
             ids.extend(order.compute_target_id());
             ids.extend(order.get_group_id());
             ids.extend(order.extensions.campaign.as_ref().and_then(|link| link.previous));

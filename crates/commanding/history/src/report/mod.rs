@@ -198,7 +198,8 @@ impl CommandReport {
     pub fn depends_on_gateways(&self, now: MissionTime) -> bool {
         let has_no_event = self.deliveries.is_empty() && self.outcomes.is_empty();
         let is_open = !self.get_stage_at(now).1;
-        self.is_waiting(now) || (is_open && (has_no_event || self.command.order.predecessor.is_some()))
+        self.is_waiting(now)
+            || (is_open && (has_no_event || self.command.order.list_required_commands().next().is_some()))
     }
 
     /// Returns whether it is under way or held, and its last start time has not passed.

@@ -34,6 +34,16 @@ impl StatusEvidence {
         }
     }
 
+    /// Like [`Self::add_predecessor`] and after it, for a prerequisite. Its outcome cannot be on board before `next_change_time`.
+    pub fn add_prerequisite(&mut self, prerequisite: &CommandStatus, next_change_time: MissionTime) {
+        let obstacle = prerequisite.successor_obstacle;
+        let obstacles = obstacle.into_iter().chain(self.stopped_predecessor);
+        self.stopped_predecessor = obstacles.max_by_key(|stopped| stopped.is_final);
+        if !prerequisite.may_have_run || obstacle.is_some_and(|stopped| stopped.is_final) {
+            self.earliest_prerequisite = self.earliest_prerequisite.max(next_change_time);
+        }
+    }
+
     /// Returns the time from which newer evidence may deny a run that this evidence, which is of `now`, does not.
     pub fn find_expiry(&self, now: MissionTime) -> Option<MissionTime> {
         (self.earliest_prerequisite > now).then_some(self.earliest_prerequisite)

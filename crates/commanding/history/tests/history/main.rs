@@ -8,6 +8,7 @@ mod mutations;
 mod outcomes;
 mod proofs;
 mod reports;
+mod rollouts;
 mod rules;
 mod shares;
 mod statuses;

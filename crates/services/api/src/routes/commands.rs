@@ -150,6 +150,16 @@ pub(crate) async fn forecast_reports(
         let key = chain.iter().any(|link| link.expects_forecast()).then_some((first.location.log, issued_at));
         groups.entry(key).or_default().extend(chain.into_iter().map(|link| (link.id, link)));
     }
+    for group in groups.values_mut() {
+        let mut ids = Vec::from_iter(group.values().copied().flat_map(list_open_requirements));
+        while let Some(id) = ids.pop() {
+            if let Some(&report) = known_reports.get(&id)
+                && group.insert(id, report).is_none()
+            {
+                ids.extend(list_open_requirements(report));
+            }
+        }
+    }
     let groups = Vec::from_iter(groups.into_values().map(|group| Vec::from_iter(group.into_values())));
     let forecasts = Vec::from_iter(groups.iter().map(|group| forecast_group(state, group, now)));
     stream::iter(forecasts).buffered(CONCURRENT_READ_COUNT).concat().await
@@ -159,11 +169,15 @@ fn get_open_predecessor(report: &CommandReport) -> Option<CommandId> {
     report.command.order.predecessor.filter(|_| !report.is_terminal)
 }
 
+fn list_open_requirements(report: &CommandReport) -> impl Iterator<Item = CommandId> {
+    report.command.order.list_required_commands().filter(|_| !report.is_terminal)
+}
+
 /// Returns the commands outside `reports` that those follow, directly or not. They come from one read of the logs, since a
 /// lookup of each would wait for every center that is down.
 async fn read_predecessors(state: &ServerState, reports: &[CommandReport], now: MissionTime) -> Vec<CommandReport> {
     let mut known_ids = BTreeSet::from_iter(reports.iter().map(|report| report.id));
-    let mut ids = Vec::from_iter(reports.iter().filter_map(get_open_predecessor).filter(|id| !known_ids.contains(id)));
+    let mut ids = Vec::from_iter(reports.iter().flat_map(list_open_requirements).filter(|id| !known_ids.contains(id)));
     if ids.is_empty() {
         return Vec::new();
     }
@@ -172,7 +186,7 @@ async fn read_predecessors(state: &ServerState, reports: &[CommandReport], now: 
     let mut predecessors = Vec::new();
     while let Some(id) = ids.pop() {
         if let Some(report) = catalog.get_report(id).filter(|_| known_ids.insert(id)) {
-            ids.extend(get_open_predecessor(report));
+            ids.extend(list_open_requirements(report));
             predecessors.push(report.clone());
         }
     }

@@ -36,7 +36,7 @@ impl Courier {
         due_times: &mut BTreeMap<CommandId, Option<MissionTime>>,
     ) -> Option<MissionTime> {
         let mut order = held.get_order();
-        let mut latest_time = order.get_start_time();
+        let mut latest_time = self.get_own_due_time(order);
         let due_time = loop {
             let Some(predecessor) = order.predecessor else { break Some(latest_time) };
             if let Some(known_time) = due_times.get(&predecessor) {
@@ -46,9 +46,17 @@ impl Courier {
                 break self.outcomes.has_outcome(order.satellite, predecessor).then_some(latest_time);
             };
             order = held.get_order();
-            latest_time = latest_time.max(order.get_start_time());
+            latest_time = latest_time.max(self.get_own_due_time(order));
         };
         due_times.insert(command, due_time);
         due_time
+    }
+
+    /// On its target, an order that waits for its prerequisites is due last, so that its image delays and displaces no other.
+    fn get_own_due_time(&self, order: &CommandOrder) -> MissionTime {
+        if order.satellite == self.config.node && self.evaluate_prerequisites(order) != PrerequisiteState::Met {
+            return order.execute_at.unwrap_or(order.not_after);
+        }
+        order.get_start_time()
     }
 }

@@ -174,6 +174,7 @@ impl Courier {
         self.outcomes.requested.is_request_due |=
             held.get_order().predecessor.is_some_and(|predecessor| self.bundles.find_bundle(predecessor).is_none())
                 || self.lacks_active_log(held.get_center());
+        self.prerequisites.record_order(held.get_order());
         self.sequence_tags.insert_command(now, held.tag, get_command(&held.bundle));
         self.bundles.insert_bundle(command, held.clone());
         if !self.enforce_store_limits(now, target, (command, held.copy_tag)) {

@@ -93,7 +93,7 @@ impl Courier {
         let signers = self.outcomes.reports.keys().map(|id| id.satellite);
         let has_bundle = |target: &NodeId| self.bundles.list_target_entries(*target).next().is_some();
         let targets = self.bundles.list_targets().filter(has_bundle).chain(self.cancellations.list_targets());
-        let targets = targets.chain(self.cancellations.list_retired_targets());
+        let targets = targets.chain(self.cancellations.list_retired_targets()).chain(self.prerequisites.list_targets());
         targets.chain(signers).chain(self.config.node.is_satellite().then_some(self.config.node)).collect()
     }
 
@@ -102,6 +102,13 @@ impl Courier {
         let cancellations = satellites.iter().flat_map(|target| self.cancellations.list_for_target(*target));
         (satellites.iter().flat_map(|target| self.bundles.list_inventory_tags(*target)))
             .chain(cancellations.map(|held| held.get_inventory_tag()))
+            // A gateway takes no evidence from its peers.
+            .chain(
+                satellites
+                    .iter()
+                    .filter(|_| self.config.node.is_satellite())
+                    .flat_map(|target| self.prerequisites.list_tags(*target)),
+            )
             .chain(self.list_report_tags(now, peer, satellites, is_complete))
             .chain(satellites.iter().flat_map(|target| self.cancellations.list_retired_tags(*target)))
             .collect()

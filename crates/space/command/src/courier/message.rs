@@ -4,6 +4,7 @@ use super::abridged_links::AbridgedLink;
 use super::barrier::Barrier;
 use super::head_proofs::AnchorName;
 use super::merged_proofs::LinkLocation;
+use super::prerequisites::PrerequisiteReport;
 use super::report::{Report, ReportInclusion};
 use super::sequence_tags::SequenceMask;
 use crate::Chunk;
@@ -157,6 +158,11 @@ pub enum CourierMessage {
     },
     /// The sender lacked the anchor of a rebased message, and needs all such messages of this session with their own heads.
     AnchorUnknown,
+    /// Outcomes of other satellites that decide commands of `target`.
+    Prerequisites {
+        target: NodeId,
+        reports: Vec<PrerequisiteReport>,
+    },
 }
 
 /// The messages that can start a command.
@@ -168,6 +174,7 @@ pub enum Payload {
     Chunk { blob: BlobId, index: u32, chunk: Arc<Chunk> },
     Sequence { finality: CommandFinality, commands: PackedCommands },
     RebasedBundles { anchor: AnchorName, leaves: Vec<IncludedLeaf> },
+    Prerequisites { target: NodeId, reports: Vec<PrerequisiteReport> },
 }
 
 impl From<Payload> for CourierMessage {
@@ -178,6 +185,7 @@ impl From<Payload> for CourierMessage {
             Payload::Bundles { finality, leaves } => Self::Bundles { finality, leaves },
             Payload::Chunk { blob, index, chunk } => Self::Chunk { blob, index, chunk },
             Payload::RebasedBundles { anchor, leaves } => Self::RebasedBundles { anchor, leaves },
+            Payload::Prerequisites { target, reports } => Self::Prerequisites { target, reports },
             Payload::Sequence { finality, commands } => Self::Sequence { finality, commands },
         }
     }

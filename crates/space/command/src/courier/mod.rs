@@ -32,6 +32,7 @@ mod migration;
 mod monitor;
 mod outcome_store;
 mod predecessors;
+mod prerequisites;
 mod queue;
 mod report;
 mod report_store;
@@ -58,6 +59,7 @@ pub use deferred::Source;
 pub use head_proofs::{AnchorName, SharedHeads};
 pub use merged_proofs::LinkLocation;
 pub use message::{CourierMessage, ForwardedReport, Payload, Tag};
+pub use prerequisites::PrerequisiteReport;
 pub use report::{Report, ReportInclusion, ReportKey, get_required_center_count};
 pub use sequence_tags::SequenceMask;
 pub use session::{CARRIAGE_BUDGET_BYTES, SessionKind, Urgency};
@@ -79,6 +81,7 @@ use message::TagSet;
 use orbital_contact_plan::ContactPlan;
 use orbital_protocol::*;
 use outcome_store::{OutcomeStore, StoreId};
+use prerequisites::PrerequisiteStore;
 use report_store::ReportStore;
 use routing::Router;
 use sequence_tags::SequenceTags;
@@ -194,6 +197,7 @@ pub struct Courier {
     bundles: BundleStore,
     sequence_tags: SequenceTags,
     outcomes: OutcomeStore,
+    prerequisites: PrerequisiteStore,
     head_proofs: HeadProofs,
     images: ImageStore,
     deferred: Deferred,
@@ -245,6 +249,7 @@ impl Courier {
             sequence_tags: SequenceTags::new(limits.sequence_count),
             outcomes: OutcomeStore { reports: stored.reports, has_returned_outcomes: is_gateway, ..Default::default() },
             images: ImageStore::new(BlobStore::new(&limits, blobs, stored.uploads, stored.suffix.announced_loads)),
+            prerequisites: PrerequisiteStore::restore_outcomes(now, config.node, stored.suffix.prerequisite_outcomes),
             head_proofs: HeadProofs::default(),
             deferred: Deferred::default(),
             eviction: Eviction::default(),
@@ -401,6 +406,9 @@ impl Courier {
                     self.handle_merged_proofs(peer, &record, &links, &hashes);
                 }
             }
+            CourierMessage::Prerequisites { target, reports } => {
+                self.handle_prerequisite_reports(now, peer, target, reports)
+            }
             CourierMessage::AnchorUnknown => self.handle_unknown_anchor(peer),
             CourierMessage::Manifest { target, tags } => self.handle_manifest(peer, target, &tags),
             CourierMessage::Guarded { barriers, payload } => {
@@ -496,7 +504,10 @@ impl Courier {
                 self.outcomes.reports.clone()
             },
             uploads: self.images.blobs.get_uploads().clone(),
-            suffix: self.images.blobs.announced_loads.clone().into(),
+            suffix: state::StateSuffix::new(
+                self.images.blobs.announced_loads.clone(),
+                self.prerequisites.list_outcomes(self.config.node),
+            ),
         })
     }
 

@@ -10,7 +10,7 @@ use orbital_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-/// On a gateway: the predecessors that it holds neither as a command nor as a signed outcome, and the commands of retired centers.
+/// On a gateway: the predecessors and prerequisites that it holds neither as a command nor as a signed outcome, and the commands of retired centers.
 #[derive(Default)]
 pub struct RequestedOutcomes {
     /// By target and predecessor. `None` until a validator has answered.
@@ -44,6 +44,7 @@ impl Courier {
         match report.to_entry().verify_satellite_signature(&self.config.verifier) {
             Ok(KeyStatus::Current) => {
                 *known = Some(held);
+                self.prerequisites.record_outcome(key.0, key.1);
                 self.changes.record_change(key.0);
             }
             Ok(KeyStatus::Replaced) => {
@@ -98,6 +99,7 @@ impl Courier {
             return;
         }
         let mut missing = self.list_predecessors();
+        missing.extend(self.prerequisites.list_prerequisites());
         missing.retain(|&(satellite, command)| {
             self.bundles.find_bundle(command).is_none() && !self.has_conclusive_report(satellite, command)
         });
@@ -124,10 +126,8 @@ impl Courier {
     /// Lists the terminal outcomes that the commands for `satellite` wait for, and that it may have lost with its disk.
     pub(super) fn list_lost_predecessor_reports(&self, satellite: NodeId) -> impl Iterator<Item = &HeldReport> {
         self.list_target_predecessors(satellite).filter_map(move |command| {
-            let key = (satellite, command);
-            let requested = self.outcomes.requested.reports.get(&key).into_iter().flatten();
             let unproven = self.list_replaced_reports(satellite, command).filter(|held| is_success(held, command));
-            let reports = unproven.chain(requested).chain(self.find_terminal_report(satellite, command));
+            let reports = unproven.chain(self.find_logged_or_held_report(satellite, command));
             let held = reports.max_by_key(|held| is_success(held, command))?;
             let is_on_disk = (held.point.zip(self.outcomes.get_store(satellite)))
                 .is_some_and(|(point, store)| store.has_kept_disk_since(point.boot));
@@ -149,6 +149,12 @@ impl Courier {
 
     fn list_target_predecessors(&self, target: NodeId) -> impl Iterator<Item = CommandId> {
         self.bundles.get_summary(target).into_iter().flat_map(|summary| &summary.predecessors).copied()
+    }
+
+    /// Like [`Self::find_terminal_report`], with the answers of validators.
+    pub(super) fn find_logged_or_held_report(&self, satellite: NodeId, command: CommandId) -> Option<&HeldReport> {
+        let requested = self.outcomes.requested.reports.get(&(satellite, command)).into_iter().flatten();
+        requested.chain(self.find_terminal_report(satellite, command)).max_by_key(|held| is_success(held, command))
     }
 
     fn has_conclusive_report(&self, satellite: NodeId, command: CommandId) -> bool {

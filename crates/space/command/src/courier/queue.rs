@@ -75,6 +75,14 @@ pub enum Item {
         report: Arc<Report>,
         lifetime_ms: u64,
     },
+    /// The outcome of `command`, which decides a command of `target`.
+    Prerequisite {
+        target: NodeId,
+        command: CommandId,
+        tag: Tag,
+        report: Arc<Report>,
+        lifetime_ms: u64,
+    },
     Proof(Arc<ReportProof>),
     KeyOperation {
         tag: Tag,
@@ -94,6 +102,7 @@ impl Item {
         match self {
             Self::Cancellation { operator, .. } | Self::Bundle { operator, .. } => Signer::Operator(*operator),
             Self::Report { report, .. } => Signer::Satellite(report.get_satellite()),
+            Self::Prerequisite { target, .. } => Signer::Satellite(*target),
             Self::Proof(proof) => Signer::Satellite(proof.inclusion.satellite),
             Self::KeyOperation { .. } => Signer::Governance,
         }
@@ -114,7 +123,7 @@ impl Item {
     fn get_round_size(&self) -> usize {
         match self {
             Self::Cancellation { .. } | Self::Bundle { .. } => BUNDLES_PER_ROUND,
-            Self::Report { .. } => REPORTS_PER_ROUND,
+            Self::Report { .. } | Self::Prerequisite { .. } => REPORTS_PER_ROUND,
             Self::Proof(proof) if proof.is_mergeable => MAX_MERGED_PROOF_COUNT,
             Self::Proof(_) => PROOFS_PER_ROUND,
             Self::KeyOperation { .. } => KEY_OPERATIONS_PER_ROUND,
@@ -133,6 +142,7 @@ impl Item {
                     && [bundle, other].iter().all(|bundle| get_order(bundle).compute_cancelled_id().is_some())
             }
             (Self::Report { .. }, Self::Report { .. }) | (Self::KeyOperation { .. }, Self::KeyOperation { .. }) => true,
+            (Self::Prerequisite { target, .. }, Self::Prerequisite { target: other, .. }) => target == other,
             (Self::Proof(proof), Self::Proof(other)) => proof.record == other.record,
             _ => false,
         }
@@ -242,7 +252,7 @@ impl SendQueue {
             Item::Bundle { commands, .. } => {
                 codec::get_encoded_size(&commands[0].bundle) + count_action_bytes(&commands[1..])
             }
-            Item::Report { report, .. } => codec::get_encoded_size(report),
+            Item::Report { report, .. } | Item::Prerequisite { report, .. } => codec::get_encoded_size(report),
             Item::Proof(proof) => codec::get_encoded_size(&(&proof.record, &proof.inclusion)),
             Item::KeyOperation { signed, .. } => codec::get_encoded_size(signed),
         };

@@ -146,6 +146,7 @@ impl Courier {
             if self.cancellations.list_for_command(command).any(|held| held.authority == Authority::Unknown) {
                 self.cancellations.increment_generation(id.satellite);
             }
+            self.prerequisites.record_outcome(id.satellite, command);
             self.retire_bundles(now, command);
             self.retire_cancellations(
                 now,

@@ -17,6 +17,7 @@ impl Courier {
     pub fn handle_timeout(&mut self, now: MissionTime) {
         let has_stepped_back = now < self.last_maintenance;
         self.apply_key_changes(now);
+        self.collect_evidence(now);
         if self.outcomes.requested.is_request_due {
             self.request_missing_outcomes();
         }
@@ -32,6 +33,7 @@ impl Courier {
         self.request_dropped_bundles(has_stepped_back);
         self.remove_ended_stalls(now);
         self.maintain_reports(now);
+        self.maintain_evidence(now);
         self.cancellations.forget_retirements(now, super::OVERDUE_MS);
         self.retire_cancellations(
             now,

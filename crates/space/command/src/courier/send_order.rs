@@ -50,7 +50,8 @@ impl Courier {
         session: &mut CourierSession,
         satellite: NodeId,
     ) -> Vec<QueuedItem> {
-        let bundles = self.list_bundle_items(now, peer, session, satellite);
+        let mut bundles = self.list_bundle_items(now, peer, session, satellite);
+        bundles.extend(self.list_prerequisite_items(now, peer, session, satellite));
         let mut items = self.list_cancellation_items(peer, session, satellite);
         if items.iter().any(|(.., item)| matches!(item, Item::Cancellation { is_blocking: true, .. })) {
             session.blocked_targets.insert(satellite);
@@ -73,8 +74,8 @@ impl Courier {
         let needs_barrier = self.needs_barrier(satellite);
         let queued = items.into_iter().filter_map(|(rank, position, item)| {
             // A satellite adopts its own outcome, which starts the successors of that command.
-            let is_payload =
-                matches!(item, Item::Bundle { .. }) || (satellite == peer && matches!(item, Item::Report { .. }));
+            let is_payload = matches!(item, Item::Bundle { .. } | Item::Prerequisite { .. })
+                || (satellite == peer && matches!(item, Item::Report { .. }));
             let is_guarded = is_payload && needs_barrier;
             (!(is_payload && is_blocked)).then_some(QueuedItem { satellite, is_guarded, rank, position, item })
         });

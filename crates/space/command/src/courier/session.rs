@@ -10,7 +10,7 @@ use super::inventory::INVENTORY_INTERVAL_MS;
 use super::message::Payload;
 use super::queue::{Item, QueuedCommand, Rank, SendQueue};
 use super::routing::CarrierRoutes;
-use super::{Courier, CourierMessage, Event, ForwardedReport, Priority, Share, Tag, TagSet};
+use super::{Courier, CourierMessage, Event, ForwardedReport, PrerequisiteReport, Priority, Share, Tag, TagSet};
 use crate::{Blob, CHUNK_BYTES};
 use orbital_protocol::*;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -438,6 +438,7 @@ impl Courier {
         let batch = session.queue.pop_batch()?;
         let mut bundles = Vec::new();
         let mut reports = Vec::new();
+        let mut prerequisites = Vec::new();
         let mut inclusions = Vec::new();
         let mut operations = Vec::new();
         let mut tags = Vec::new();
@@ -472,6 +473,11 @@ impl Courier {
                     }
                     Tag::from_report(report)
                 }
+                Item::Prerequisite { command, tag, report, lifetime_ms, .. } => {
+                    let forwarded = ForwardedReport::new((**report).clone(), *lifetime_ms);
+                    prerequisites.push(PrerequisiteReport { command: *command, forwarded });
+                    *tag
+                }
                 Item::KeyOperation { tag, signed } => {
                     operations.push(signed.clone());
                     *tag
@@ -497,6 +503,9 @@ impl Courier {
             }
             Item::Report { .. } if reports.is_empty() => {}
             Item::Report { .. } => self.send_payload(session, guarded_target, Payload::Reports(reports)),
+            &Item::Prerequisite { target, .. } => {
+                self.send_payload(session, guarded_target, Payload::Prerequisites { target, reports: prerequisites })
+            }
             Item::KeyOperation { .. } => session.outgoing.push_back(CourierMessage::KeyOperations(operations)),
             Item::Proof(proof) => {
                 let message = self.create_proof_message(peer, session, proof.record.clone(), inclusions);

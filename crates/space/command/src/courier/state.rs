@@ -31,17 +31,19 @@ impl CourierState {
     }
 }
 
-/// Omitted if both lists are empty.
+/// The empty lists at its end are omitted.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub(super) struct StateSuffix {
     /// Written by a gateway of release a96668e5 or earlier. A courier ignores them and writes none.
     obsolete_records: Vec<(NodeId, CommandId, CommandId, PrincipalId, bool, MissionTime)>,
     pub announced_loads: Vec<OrderSummary>,
+    /// On a satellite: the verified outcomes of other satellites that its commands need.
+    pub prerequisite_outcomes: Vec<(Prerequisite, OutcomeKind)>,
 }
 
-impl From<Vec<OrderSummary>> for StateSuffix {
-    fn from(announced_loads: Vec<OrderSummary>) -> Self {
-        Self { obsolete_records: Vec::new(), announced_loads }
+impl StateSuffix {
+    pub fn new(announced_loads: Vec<OrderSummary>, prerequisite_outcomes: Vec<(Prerequisite, OutcomeKind)>) -> Self {
+        Self { obsolete_records: Vec::new(), announced_loads, prerequisite_outcomes }
     }
 }
 
@@ -50,7 +52,10 @@ impl BorshSerialize for StateSuffix {
         if *self != Self::default() {
             self.obsolete_records.serialize(writer)?;
         }
-        codec::serialize_suffix(&self.announced_loads, writer)
+        if !self.announced_loads.is_empty() || !self.prerequisite_outcomes.is_empty() {
+            self.announced_loads.serialize(writer)?;
+        }
+        codec::serialize_suffix(&self.prerequisite_outcomes, writer)
     }
 }
 
@@ -62,8 +67,9 @@ impl BorshDeserialize for StateSuffix {
         }
         let mut rest = &bytes[..];
         let obsolete_records = BorshDeserialize::deserialize(&mut rest)?;
-        Some(Self { obsolete_records, announced_loads: codec::deserialize_suffix(&mut rest)? })
-            .filter(|suffix| *suffix != Self::default())
+        let announced_loads = if rest.is_empty() { Vec::new() } else { BorshDeserialize::deserialize(&mut rest)? };
+        Some(Self { obsolete_records, announced_loads, prerequisite_outcomes: codec::deserialize_suffix(&mut rest)? })
+            .filter(|suffix| codec::get_encoded_size(suffix) == bytes.len())
             .ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "a suffix of 0 items must be omitted"))
     }
 }

@@ -93,11 +93,12 @@ impl Gate {
         order.get_start_time() <= horizon && order.predecessor.is_none_or(is_runnable)
     }
 
-    /// Returns whether `command` waits for a confirmation, its predecessor or its image.
+    /// Returns whether `command` waits for a confirmation, its predecessor, its prerequisites or its image.
     fn is_blocked(&self, inputs: &GateInputs, command: CommandId, bundle: &CommandBundle) -> bool {
         let order = get_order(bundle);
         self.needs_confirmation(command, bundle)
             || order.predecessor.is_some_and(|predecessor| self.state.get_pending_bundle(&predecessor).is_some())
+            || (inputs.evaluate_prerequisites)(order) == PrerequisiteState::Open
             || matches!(order.action, CommandAction::SoftwareLoad { image } if (inputs.read_image)(image).is_none())
     }
 }

@@ -90,7 +90,11 @@ impl Gate {
         // The acceptance is stored, so the command needs no witnessed block again after a restart.
         let awaits_root_block = !self.state.is_accepted(&command) && inputs.awaits_root_block(bundle);
         let is_unproven = !is_recovery && self.has_unproven_predecessor(inputs, order);
+        let prerequisites = (inputs.evaluate_prerequisites)(order);
         match obstacle.or_else(|| self.check_predecessor(order).filter(|_| !is_unproven)) {
+            None | Some(Decision::Wait) if matches!(prerequisites, PrerequisiteState::Failed(_)) => {
+                return Decision::Refuse(OutcomeKind::PredecessorFailed);
+            }
             None | Some(Decision::Wait)
                 if is_unproven && self.holds.get(&command) != Some(&Hold::ReleasedFromPredecessor) =>
             {
@@ -98,6 +102,7 @@ impl Gate {
             }
             None | Some(Decision::Wait) if awaits_root_block => return Decision::Defer,
             Some(decision) => return decision,
+            None if prerequisites != PrerequisiteState::Met => return Decision::Wait,
             None if !self.is_chosen(command, order) => return Decision::Wait,
             None if inputs.is_revocation_witnessed(bundle) => return Decision::Wait,
             // The cancellation is not admitted, for example because its proof needs a newer root head.

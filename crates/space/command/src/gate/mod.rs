@@ -97,6 +97,8 @@ pub struct GateInputs<'a> {
     pub is_cancelled: &'a dyn Fn(CommandId, &SignedCommand) -> bool,
     /// See [`crate::courier::Courier::has_unproven_success`].
     pub has_unproven_success: &'a dyn Fn(CommandId) -> bool,
+    /// See [`crate::courier::Courier::evaluate_prerequisites`].
+    pub evaluate_prerequisites: &'a dyn Fn(&CommandOrder) -> PrerequisiteState,
 }
 
 /// What this boot has decided about a pending command's need for a confirmation.

@@ -220,6 +220,7 @@ impl TestSatellite {
             holds_bundle: &|_, _| false,
             is_cancelled: &|_, _| false,
             has_unproven_success: &|_| false,
+            evaluate_prerequisites: &|order| order.evaluate_prerequisites(|_| None),
         };
         call_method(&mut self.gate, &inputs)
     }

@@ -5,7 +5,7 @@ import { NodeLabel } from "../fleet/names";
 import type { CampaignRow } from "../signing/operations";
 import { Fields, Table } from "../ui/elements";
 import { CommandLink, Forecast, formatImageProgress, formatSigners, Stage } from "./labels";
-import { describeAction, ORDER_TERMS, PrincipalName, type OrderTerm } from "./OrderView";
+import { describeAction, ORDER_TERMS, Prerequisites, PrincipalName, type OrderTerm } from "./OrderView";
 
 const CAMPAIGN_TERMS: OrderTerm[] = [
   ...ORDER_TERMS,
@@ -25,6 +25,13 @@ export function CampaignTable({ rows }: { rows: CampaignRow[] }): VNode | null {
   const termColumns = CAMPAIGN_TERMS.filter((term) => !isShared(term)).map(
     ({ name, render }) => [name, ({ order }: CampaignRow) => render(order)] as const,
   );
+  const encodings = rows.map(({ order }) => JSON.stringify(order.prerequisites));
+  const renderPrerequisites = ({ order }: CampaignRow): VNode | string => {
+    const index = order.campaign?.index ?? 0;
+    if (order.prerequisites.length === 0) return "none";
+    return encodings[index] === encodings[index - 1] ? "as in the previous row" : <Prerequisites order={order} />;
+  };
+  const hasStages = rows.some(({ order }) => order.prerequisites.length > 0);
   return (
     <div class="order">
       <Fields values={Object.fromEntries(sharedFields)} />
@@ -42,6 +49,7 @@ export function CampaignTable({ rows }: { rows: CampaignRow[] }): VNode | null {
           Action: ({ order, command }) => <Fields values={describeAction(order, command)} />,
           ...Object.fromEntries(termColumns),
           Predecessor: ({ order }) => (order.predecessor ? <CommandLink id={order.predecessor} /> : "none"),
+          ...(hasStages ? { Requires: renderPrerequisites } : {}),
           Stage: ({ command }) => (
             <>
               <Stage command={command} /> {formatImageProgress(command)}

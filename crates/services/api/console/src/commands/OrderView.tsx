@@ -143,6 +143,7 @@ export function OrderView({ order, command }: { order: Order; command?: Command 
           Campaign:
             campaign && `${escapeText(campaign.name)}, command ${campaign.index + 1} of ${campaign.commandCount}`,
           Predecessor: predecessor && <CommandLink id={predecessor} />,
+          Requires: order.prerequisites.length > 0 && <Prerequisites order={order} />,
           [relation]: rival && <CommandLink id={rival} />,
           Condition: group?.isAlternative && "runs only if two people select it",
           [hasOwnerSigned ? "Author" : "Owner"]: owner !== null && <PrincipalName id={owner} />,
@@ -152,6 +153,17 @@ export function OrderView({ order, command }: { order: Order; command?: Command 
     </div>
   );
 }
+
+export const Prerequisites = ({ order }: { order: Order }): VNode => (
+  <>
+    the success of
+    {order.prerequisites.map(({ satellite, command }, index) => (
+      <span key={index}>
+        {index > 0 && ","} <CommandLink id={command} /> on satellite {satellite}
+      </span>
+    ))}
+  </>
+);
 
 export const PrincipalName = ({ id }: { id: number }): VNode => <>{usePrincipalName(id)}</>;
 

@@ -20,6 +20,7 @@ const EXTENSION_TAGS = {
   campaign: 134,
   group: 136,
   attachments: 137,
+  prerequisites: 138,
 };
 export const DEFAULT_TOLERANCE_MS = 60_000;
 
@@ -63,6 +64,11 @@ export interface Attachment {
   size: number;
 }
 
+interface Prerequisite {
+  satellite: number;
+  command: string;
+}
+
 interface OrderFields {
   nonce: string;
   satellite: number;
@@ -80,6 +86,7 @@ interface OrderFields {
   campaign: CampaignLink | null;
   group: GroupLink | null;
   attachments: Attachment[];
+  prerequisites: Prerequisite[];
   action: Action;
 }
 
@@ -114,6 +121,7 @@ export async function decodeOrder(bytes: Bytes): Promise<Order> {
     campaign: reader.consumeTag(EXTENSION_TAGS.campaign) ? readCampaignLink(reader) : null,
     group: reader.consumeTag(EXTENSION_TAGS.group) ? readGroupLink(reader) : null,
     attachments: reader.consumeTag(EXTENSION_TAGS.attachments) ? readAttachments(reader) : [],
+    prerequisites: reader.consumeTag(EXTENSION_TAGS.prerequisites) ? readPrerequisites(reader) : [],
     action: readAction(reader),
   };
   reader.checkEnd();
@@ -259,6 +267,13 @@ function readAttachments(reader: ByteReader): Attachment[] {
   for (let count = reader.readInteger(4); count > 0; count -= 1)
     attachments.push({ name: reader.readString(), digest: reader.readHex(32), size: reader.readInteger(4) });
   return attachments;
+}
+
+function readPrerequisites(reader: ByteReader): Prerequisite[] {
+  const prerequisites = [];
+  for (let count = reader.readInteger(4); count > 0; count -= 1)
+    prerequisites.push({ satellite: reader.readInteger(2), command: reader.readHex(32) });
+  return prerequisites;
 }
 
 function readGroupLink(reader: ByteReader): GroupLink {

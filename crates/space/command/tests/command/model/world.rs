@@ -385,6 +385,7 @@ impl World {
                 holds_bundle: &|_, _| false,
                 is_cancelled: &|_, _| false,
                 has_unproven_success: &|_| false,
+                evaluate_prerequisites: &|order| order.evaluate_prerequisites(|_| None),
             };
             for name in &self.inbox {
                 let _ignored = gate.handle_bundle(&inputs, &fixture.bundles[name], true);
