@@ -150,6 +150,9 @@ impl Explainer<'_> {
     fn describe_end(&self) -> Option<String> {
         let report = self.report;
         Some(match self.status.stage {
+            CommandStage::Reported(kind) if kind.may_conceal_outcome() && !self.status.may_have_run => {
+                "The satellite has lost its records, but no center has logged an approval, so it has not run.".into()
+            }
             CommandStage::Reported(kind) => {
                 let other = describe_group_result(report).filter(|_| !kind.is_start());
                 format!("{}{}", describe_outcome(kind, &report.command.order.action), other.unwrap_or_default())

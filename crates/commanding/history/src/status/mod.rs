@@ -79,6 +79,7 @@ impl CommandReport {
         let (stage, is_terminal) = self.get_stage_at(now);
         let outcome = self.get_terminal_outcome();
         let may_have_run = match outcome {
+            Some(_) if self.is_certainly_unreleased(state) => false,
             Some(kind) => kind.is_success() || kind.is_effect_unknown(),
             None if stage == CommandStage::OutcomeUnknown => true,
             None => self.find_earliest_start(state, evidence).is_some_and(|start| start <= now),
@@ -135,6 +136,18 @@ impl CommandReport {
                 || self.outcomes.iter().any(|outcome| outcome.kind == OutcomeKind::Held));
         let prerequisite_time = if may_have_lost_image { MissionTime::ZERO } else { evidence.earliest_prerequisite };
         Some(self.release.earliest_run_time.max(release_time).max(arrival_time).max(prerequisite_time))
+    }
+
+    /// Returns whether it is hazardous, every log shows it without an approval, and its target has signed only that its records are
+    /// lost. A target answers a cancellation in that way even if it has never had the command.
+    fn is_certainly_unreleased(&self, state: &RootState) -> bool {
+        self.release.approved_at.is_none()
+            && !self.release.was_routine
+            && self.unread_centers.is_empty()
+            && !self.coverage.has_lost_tail(state)
+            && !self.has_uplink()
+            && self.replaced_key_outcomes.is_empty()
+            && self.outcomes.iter().all(|outcome| outcome.kind.may_conceal_outcome())
     }
 
     /// Returns whether a log that is unread or lost can have the approval or the root proof that the reader lacks.

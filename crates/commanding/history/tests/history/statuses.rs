@@ -209,6 +209,29 @@ fn keep_unapproved_burn_open_while_unread_center_may_have_its_approval() {
     assert!(!ledger.derive_status(&report, ledger.now).is_settled);
 }
 
+#[test]
+fn deny_run_of_unapproved_burn_whose_target_has_lost_its_records() {
+    for kind in [OutcomeKind::WrongIncarnation, OutcomeKind::EffectUnknown] {
+        let cases: [(_, &[_], &[_], _); 4] = [
+            (BURN_APID, &[OPERATOR], &[], false),
+            (BURN_APID, &[OPERATOR], &[OTHER.center], true),
+            (BURN_APID, &[OPERATOR, APPROVER], &[], true),
+            (HOUSEKEEPING_APID, &[OPERATOR], &[], true),
+        ];
+        for (apid, signers, unread_centers, expected) in cases {
+            let mut ledger = Ledger::new();
+            let order = ledger.create_order(apid);
+            ledger.log_order(HOME, &order, signers);
+            ledger.log_order(HOME, &order.create_cancellation([0; 16]), &[OPERATOR]);
+            ledger.log_outcome(&order, kind);
+            let mut report = ledger.create_report(&order);
+            report.set_unread_centers(unread_centers);
+            let status = ledger.derive_status(&report, ledger.now);
+            assert_eq!(status.is_run_unknown, expected, "{kind:?}, {apid}, {signers:?}, {unread_centers:?}");
+        }
+    }
+}
+
 /// Checks that `report` has a forecast and no possible run before a root block can be final, and the reverse afterwards.
 #[track_caller]
 fn check_bound_of_root(ledger: &Ledger, report: &CommandReport, awaited: AwaitedEvent) {
