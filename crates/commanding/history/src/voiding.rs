@@ -138,6 +138,8 @@ impl StateChange<'_> {
         let log = report.location.log;
         let is_closed =
             self.before.get_active_validators(log).is_some() && self.after.get_active_validators(log).is_none();
-        (is_closed && report.status != EntryStatus::RootFinal).then_some(VoidingCause::EpochClosed(log))
+        // A command that its target has signed for outlives its entry.
+        (is_closed && report.status != EntryStatus::RootFinal && report.outcomes.is_empty())
+            .then_some(VoidingCause::EpochClosed(log))
     }
 }

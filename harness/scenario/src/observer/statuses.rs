@@ -180,8 +180,9 @@ impl Observer {
         let stops_command = |action: &GovernanceAction| match action {
             GovernanceAction::RetireSatellite { id } => *id == report.command.order.satellite,
             GovernanceAction::RevokePrincipal { id } => report.list_signers().contains(id),
+            // The gate runs a command that it has admitted, whatever becomes of its entry.
             GovernanceAction::CloseEpoch { log } => {
-                *log == report.location.log && report.status != EntryStatus::RootFinal
+                *log == report.location.log && report.status != EntryStatus::RootFinal && report.outcomes.is_empty()
             }
             _ => false,
         };

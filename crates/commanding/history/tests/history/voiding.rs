@@ -283,3 +283,20 @@ fn keep_stage_of_voided_burn_and_of_its_new_approval() {
     ledger.finalize_logs();
     assert_eq!(get_stages(&ledger), (AwaitingUplink, AwaitingUplink));
 }
+
+#[test]
+fn keep_accepted_command_when_its_epoch_closes() {
+    let mut ledger = Ledger::new();
+    let order = ledger.create_order(HOUSEKEEPING_APID);
+    ledger.log_order(HOME, &order, &[OPERATOR]);
+    let count_voided = |ledger: &Ledger| {
+        let before = &ledger.head.state;
+        let mut after = before.clone();
+        after.chain.logs.get_mut(&HOME).unwrap().status = EpochStatus::Closed;
+        let change = StateChange { context: &ledger.fleet.context, before, after: &after };
+        change.list_voided_commands([&ledger.create_report(&order)], ledger.now).len()
+    };
+    assert_eq!(count_voided(&ledger), 1);
+    ledger.log_outcome(&order, OutcomeKind::Accepted);
+    assert_eq!(count_voided(&ledger), 0);
+}
