@@ -124,6 +124,21 @@ fn warn_of_voiding_operation_while_another_gateway_is_silent() {
     cluster.wait_for_status(&burn, has_voiding_warning);
 }
 
+#[test]
+fn warn_of_logged_voiding_operation_that_no_gateway_holds() {
+    let cluster = TestCluster::create_with_passes(2);
+    std::fs::remove_dir_all(cluster.directory.path().join("cluster")).unwrap();
+    get_stdout(
+        cluster.run_orbital("cluster init --satellite-count 4 --center-count 2 --plan plan.ionrc --speed 1 --no-wan"),
+    );
+    get_stdout(cluster.run_orbital("cluster up --only validator,gateway-1002"));
+    submit_rotation(&cluster, "operator,approver");
+    let burn = cluster.run_json("command issue --satellite 3 --apid 0x100 --data 01 --center 1002")["id"].take();
+    let arguments = format!("{} --center 1002", burn.as_str().unwrap());
+    cluster.run_json(&format!("command approve {arguments} --as operator-2"));
+    cluster.wait_for_status(&arguments, has_voiding_warning);
+}
+
 fn has_voiding_warning(status: &serde_json::Value) -> bool {
     status["explanation"].to_string().contains("pending governance operation voids it")
 }

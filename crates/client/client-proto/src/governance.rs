@@ -26,19 +26,29 @@ impl Client {
     /// Returns the state that the session's head would have after the operations that any responding gateway holds,
     /// other than `excluded`. If a gateway is full, it adds those of the active logs.
     pub async fn get_pending_state(&self, excluded: Option<&GovernanceOperation>) -> RootState {
-        self.fetch_pending_state(excluded, PENDING_STATE_TIMEOUT).await
-    }
-
-    /// Like [`Self::get_pending_state`], and waits `timeout` for each gateway, and then for each log.
-    pub async fn fetch_pending_state(&self, excluded: Option<&GovernanceOperation>, timeout: Duration) -> RootState {
-        let held = self.fetch_gateway_operations(timeout).await;
+        let held = self.fetch_gateway_operations(PENDING_STATE_TIMEOUT).await;
         let logs = if has_full_gateway(&held) { self.list_active_logs() } else { Vec::new() };
-        let read_log = |log| async move { self.limit_time(timeout, self.list_logged_operations(log)).await?.ok() };
-        let logged = join_all(logs.into_iter().map(read_log)).await.into_iter().flatten();
-        self.apply_pending_operations(held.into_values().chain(logged).flatten().collect(), excluded)
+        let logged = self.fetch_logged_operations(logs, PENDING_STATE_TIMEOUT).await;
+        self.apply_pending_operations(held.into_values().flatten().chain(logged).collect(), excluded)
     }
 
-    /// Like [`Self::fetch_pending_state`], but returns `None` unless the gateway or the active log of `center` answers.
+    /// Like [`Self::get_pending_state`], but always adds the operations of the active logs, whose validators may reach no
+    /// gateway that answers. It waits `timeout` for all gateways and logs at once.
+    pub(crate) async fn fetch_logged_pending_state(&self, timeout: Duration) -> RootState {
+        let (held, logged) = futures::join!(
+            self.fetch_gateway_operations(timeout),
+            self.fetch_logged_operations(self.list_active_logs(), timeout)
+        );
+        self.apply_pending_operations(held.into_values().flatten().chain(logged).collect(), None)
+    }
+
+    /// Skips each of `logs` that cannot be read within `timeout`.
+    async fn fetch_logged_operations(&self, logs: Vec<LogId>, timeout: Duration) -> Vec<SignedGovernance> {
+        let read_log = |log| async move { self.limit_time(timeout, self.list_logged_operations(log)).await?.ok() };
+        join_all(logs.into_iter().map(read_log)).await.into_iter().flatten().flatten().collect()
+    }
+
+    /// Like [`Self::get_pending_state`], but waits `timeout` for each answer, and returns `None` unless the gateway or the active log of `center` answers.
     pub async fn fetch_pending_state_at(&self, center: NodeId, timeout: Duration) -> Option<RootState> {
         let mut operations = self.fetch_gateway_operations(timeout).await;
         let needs_all_logs = operations.is_empty() || has_full_gateway(&operations);
@@ -120,12 +130,14 @@ impl Client {
         mut operations: Vec<SignedGovernance>,
         excluded: Option<&GovernanceOperation>,
     ) -> RootState {
+        let mut state = self.get_session().get_head().state.clone();
+        // A log has every past operation, whose signatures need no check.
+        operations.retain(|signed| !signed.operation.compute_id().is_superseded(&state.registry));
         operations.sort_by_cached_key(|signed| signed.operation.compute_id());
         operations.dedup();
         operations.retain(|signed| Some(&signed.operation) != excluded);
         let (mut replacements, mut others): (Vec<_>, Vec<_>) =
             operations.into_iter().partition(|signed| signed.operation.is_taken_last());
-        let mut state = self.get_session().get_head().state.clone();
         // A gateway may be behind or faulty, and a failure leaves the state unchanged.
         let mut try_operation = |signed: &_| state.apply_governance(self.get_session().get_context(), signed).is_ok();
         // New governance keys invalidate some operations and validate others, so each is tried under every key set.

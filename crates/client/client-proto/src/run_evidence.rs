@@ -63,7 +63,7 @@ impl Client {
             (link_reports, statuses, missing_images)
         };
         let ((link_reports, statuses, missing_images), pending_state) =
-            futures::join!(fetch_reports, self.fetch_pending_state(None, PENDING_STATE_TIMEOUT));
+            futures::join!(fetch_reports, self.fetch_logged_pending_state(PENDING_STATE_TIMEOUT));
         let health = FleetHealth::from_reports(now, &self.get_session().get_head().state.registry, plan, &link_reports);
         GatewayView { plan, now, link_reports, health, statuses, missing_images, pending_state }
     }
