@@ -451,6 +451,24 @@ fn log_adopted_queue_before_exit_at_stop() {
 }
 
 #[test]
+fn match_capture_whose_first_digest_is_of_an_adopted_queue() {
+    let cluster = TestCluster::create_cluster();
+    let predecessor = TestGate::start_gate(&cluster);
+    let first_digest = predecessor.exchange_telemetry(1);
+    predecessor.process.send_signal(Signal::STOP);
+    let gate = TestGate::start_gate(&cluster);
+    let second_digest = gate.exchange_telemetry(2);
+    get_stdout(cluster.run_orbital("cluster up --only validator"));
+    assert!(wait_until(TIMEOUT, || !list_logged_values(&cluster, "/digest").is_empty()));
+    predecessor.end_gate(Signal::KILL);
+    gate.wait_for_event("queue-recovered");
+    gate.end_gate(Signal::TERM);
+    assert_eq!(list_logged_values(&cluster, "/digest"), [second_digest, first_digest]);
+    cluster.write_file("pass.tlm", [1, 2].map(create_packet).concat());
+    assert_eq!(cluster.run_json("telemetry verify pass.tlm --satellite 1 --from 0")["matching_count"], 2);
+}
+
+#[test]
 fn report_orphaned_telecommand_and_issue_unsubmitted_ones_after_crash_and_end_of_epoch() {
     let cluster = TestCluster::create_with_passes(2);
     // Without a gateway, no anchor leaves.

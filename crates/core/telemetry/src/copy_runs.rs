@@ -6,7 +6,7 @@ use orbital_protocol::{Entry, Leaf, MissionTime, PrincipalId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-/// The first entry of each submission in which an outbox logs entries again. Since both are in one submission, no crash,
+/// The first entry of each submission in which an outbox logs entries again, or late. Since both are in one submission, no crash,
 /// fork or start of a period separates a copy from its marker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OutboxMarker {
@@ -35,6 +35,8 @@ impl OutboxMarker {
 #[derive(Clone, Copy)]
 struct OutboxRun {
     number: u32,
+    /// Tells two outboxes of one client apart.
+    stream_tag: u32,
     /// That of the newest marked submission.
     sequence: u64,
     next_entry_number: u64,
@@ -71,9 +73,12 @@ impl CopyRuns {
         match leaf.entry.get_text().and_then(|text| serde_json::from_str(text).ok()) {
             Some(Marker::EntriesRelogged {}) => runs.relog_run = runs.start_run(),
             Some(Marker::OutboxCopies(OutboxMarker { first_number, max_time_ms })) => {
-                let continued_run = runs.outbox_run.filter(|run| run.next_entry_number <= first_number);
+                let continued_run = runs
+                    .outbox_run
+                    .filter(|run| run.stream_tag == leaf.stream_tag && run.next_entry_number <= first_number);
                 runs.outbox_run = Some(OutboxRun {
                     number: continued_run.map_or_else(|| runs.start_run(), |run| run.number),
+                    stream_tag: leaf.stream_tag,
                     sequence: leaf.sequence,
                     next_entry_number: first_number,
                     max_time: max_time_ms,

@@ -62,6 +62,7 @@ impl QueueAdopter<'_> {
     /// Returns once everything in `queue` is root-final or reported, and no command is open. After the stop, a receipt is enough.
     async fn finish_queue(&self, queue: Queue) -> Result<(), OutboxError> {
         let Self { client, clock, report_event, log_event, sign_hazardous_commands, .. } = *self;
+        queue.outbox.update_contents(|contents| contents.declare_late());
         let submitter = queue.open_submitter(client, self.center, report_event);
         let issuer =
             CommandIssuer { client, submitter: &submitter, queue: &queue, report_event, sign_hazardous_commands };

@@ -164,6 +164,7 @@ impl SharedSubmitter {
             let entry = Entry::OperatorAction { bytes: DEFAULT_RECOVERY_ACTION.into() };
             return self.settle_attempt(route, entry).await.map(drop);
         }
+        self.outbox.requeue_if_late(&numbers);
         let submissions = self.read_submissions(numbers.clone()).await?;
         let Some(last_submission) = submissions.last() else {
             if let StoredBatch::Missing(entry_count) = self.outbox.read_batch(numbers.clone()).await? {

@@ -15,7 +15,7 @@ mod writers;
 pub use state::{Attempt, SequenceBound};
 pub(super) use state::{LeafFilter, ReceiptSpan, Stage};
 
-use orbital_protocol::{Entry, MAX_ENTRY_BYTES, MAX_SUBMISSION_BYTES, MAX_SUBMISSION_ENTRY_COUNT, codec};
+use orbital_protocol::{Entry, MAX_ENTRY_BYTES, MAX_SUBMISSION_BYTES, MAX_SUBMISSION_ENTRY_COUNT, MissionTime, codec};
 use orbital_storage::DirectoryLock;
 use parking_lot::{Condvar, Mutex};
 use segments::Chunks;
@@ -135,6 +135,7 @@ pub struct OutboxContents {
     discarded_count: u64,
     failure: Option<OutboxError>,
     is_closing: bool,
+    is_late: bool,
 }
 
 impl OutboxContents {
@@ -199,6 +200,12 @@ impl OutboxContents {
             attempts.push(attempt);
         }
         self.add_record(Record::Attempts(attempts));
+    }
+
+    /// Declares, until the outbox is closed, that its key has logged later entries through another outbox. Its entries are
+    /// then marked as copies are, so that a reader expects no order between the two.
+    pub fn declare_late(&mut self) {
+        self.is_late = true;
     }
 
     pub(super) fn set_stage(&mut self, numbers: Range<u64>, stage: Option<Stage>) {
@@ -341,6 +348,15 @@ impl Outbox {
                 }
             }
             committed.await;
+        }
+    }
+
+    /// Requeues the pending entries `numbers` of a late outbox. That changes their submissions, so an attempt at the same
+    /// center must be settled first. The commit of the next attempt includes the change.
+    pub(super) fn requeue_if_late(&self, numbers: &Range<u64>) {
+        let mut contents = self.shared.contents.lock();
+        if contents.is_late && contents.state.stages.get(&numbers.start) == Some(&Stage::Pending) {
+            contents.set_stage(numbers.clone(), Some(Stage::Requeued { max_time: MissionTime::MAX }));
         }
     }
 

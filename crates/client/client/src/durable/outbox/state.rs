@@ -69,7 +69,8 @@ pub(crate) enum Stage {
     /// The entry has no receipt.
     Pending,
     Acknowledged(ReceiptSpan),
-    /// Pending again: its receipt, of `max_time` or earlier, is of a branch that cannot become root-final.
+    /// Pending behind later entries: its receipt, of `max_time` or earlier, is of a branch that cannot become root-final,
+    /// or its outbox is late.
     Requeued {
         max_time: MissionTime,
     },
