@@ -1,10 +1,12 @@
 //! The options --from and --to.
 
+use super::client_session::ClientSession;
 use anyhow::ensure;
+use orbital_client::UnreadLog;
 use orbital_config::UtcScale;
-use orbital_history::HistoryQuery;
+use orbital_history::{HistoryGap, HistoryProof, HistoryQuery};
 use orbital_orders::{TimeArgument, parse_time};
-use orbital_protocol::{MissionTime, NodeId};
+use orbital_protocol::{MissionTime, NodeId, UnprovenCause};
 use std::ops::RangeInclusive;
 
 #[derive(clap::Args)]
@@ -27,13 +29,28 @@ impl PeriodArguments {
         Ok(from..=to)
     }
 
-    /// A start before the mission's is the default start: nothing can be proven about the time before a chain's first link.
+    /// A start before the mission's asks for all that can be proven. That excludes the time before the chain's first link,
+    /// unless the satellite signed that on a current disk.
+    pub async fn prove_history(
+        &self,
+        session: &ClientSession,
+        satellite: NodeId,
+    ) -> anyhow::Result<(HistoryQuery, HistoryProof, Vec<UnreadLog>)> {
+        let now = session.get_time()?;
+        let query = self.create_query(satellite, session.utc, now)?;
+        let (mut proof, mut unread_logs) = session.client.prove_history(query).await?;
+        let precedes_chain =
+            |gap: &HistoryGap| matches!(gap, HistoryGap::UnprovenPeriod { cause: UnprovenCause::BeforeFirstPoint, .. });
+        if self.from.is_some_and(|time| time.precedes_mission(session.utc, now))
+            && proof.summary.gaps.iter().any(precedes_chain)
+        {
+            (proof, unread_logs) = session.client.prove_history(HistoryQuery { from: None, ..query }).await?;
+        }
+        Ok((query, proof, unread_logs))
+    }
+
     pub fn create_query(&self, satellite: NodeId, utc: UtcScale, now: MissionTime) -> anyhow::Result<HistoryQuery> {
         let (from, to) = self.resolve_period(utc, now)?.into_inner();
-        Ok(HistoryQuery {
-            satellite,
-            from: self.from.filter(|time| !time.precedes_mission(utc, now)).map(|_| from),
-            to: self.to.map(|_| to),
-        })
+        Ok(HistoryQuery { satellite, from: self.from.map(|_| from), to: self.to.map(|_| to) })
     }
 }

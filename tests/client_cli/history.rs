@@ -18,6 +18,8 @@ pub fn wait_until(mut is_reached: impl FnMut() -> bool) {
 #[test]
 fn prove_commands_of_two_centers_online_and_from_stores() {
     let cluster = TestCluster::create_with_passes(2);
+    // This satellite cannot show that its first start was from a current disk.
+    cluster.write_file("cluster/counters/satellite-2", "");
     get_stdout(cluster.run_orbital(&format!("cluster up --only {ALL_NODES}")));
     let run_routine =
         |center| cluster.run_json(&format!("command issue --satellite 3 --apid 16 --data 01 --center {center} --wait"));
@@ -48,8 +50,10 @@ fn prove_commands_of_two_centers_online_and_from_stores() {
     assert_eq!(second["record"]["signers"][1]["name"], "operator-2");
     let whole = cluster.run_json("command history --satellite 3 --proof whole.json");
     assert_eq!((&whole["is_complete"], &whole["commands"][2]["id"]), (&json!(true), &burn));
-    let week = cluster.run_json("export week --satellite 3 --from -3000d");
-    assert_eq!((&week["is_complete"], &week["from_ms"]), (&json!(true), &whole["from_ms"]));
+    for (satellite, starts_at_zero) in [(3, true), (2, false)] {
+        let export = cluster.run_json(&format!("export all-{satellite} --satellite {satellite} --from -3000d"));
+        assert_eq!(export["from_ms"] == 0, starts_at_zero, "{export:#}");
+    }
     let future = cluster.run_client(&format!("command history {query} --to +1d --proof future.json"));
     assert!(get_error(future).contains("does not prove that the list is complete"));
     get_stdout(cluster.run_orbital("cluster down"));

@@ -94,8 +94,7 @@ pub async fn print_history(
     let clock = session.profile.read_clock()?;
     let spinner = start_spinner("reading and verifying the commands of all centers".to_owned());
     if let Some((path, satellite)) = arguments.proof.as_deref().zip(arguments.satellite) {
-        let query = arguments.period.create_query(satellite, session.utc, clock.get_time())?;
-        let (proof, unread_logs) = session.client.prove_history(query).await?;
+        let (query, proof, unread_logs) = arguments.period.prove_history(session, satellite).await?;
         let later_runs = super::find_later_runs(session, query, &proof.summary).await;
         spinner.finish_and_clear();
         warn_of_unread_logs(&unread_logs);
