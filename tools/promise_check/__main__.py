@@ -78,23 +78,38 @@ def run_step(machine: Machine, step: Step) -> None:
         machine.report_error(f"step {step.name} of {step.time_s} s failed: {error!r}")
 
 
+def wait_for_steps(machine: Machine, threads: list[threading.Thread]) -> None:
+    deadline_s = machine.get_time_s() + machine.options.settle_s
+    for thread in threads:
+        thread.join(max(0, deadline_s - machine.get_time_s()) * machine.options.time_scale)
+        if thread.is_alive():
+            machine.report_error(f"step {thread.name} has delayed the schedule by {machine.options.settle_s} s")
+
+
 def run_schedule(machine: Machine) -> None:
     schedule = create_schedule(machine)
-    steps = [step for step in schedule.steps if step.time_s > machine.get_time_s()]
-    if not machine.cluster.exists() and steps == schedule.steps:
+    steps = [step for step in schedule if step.time_s > machine.get_time_s()]
+    if not machine.cluster.exists() and steps == schedule:
         fleet.create_fleet(machine)
     elif machine.cluster.exists() and steps and steps[0].name == "power-loss":
         machine.read_placement()
     else:
         raise SystemExit(f"a run needs a --start-unix-s in the future, and {machine.cluster} must not exist")
-    threads = []
+    threads: list[threading.Thread] = []
+    delay_s = 0.0
     for step in steps:
-        machine.sleep_until(step.time_s)
+        machine.sleep_until(step.time_s + delay_s)
+        if step.prerequisites and fleet.has_all_nodes(machine):
+            wait_for_steps(machine, [thread for thread in threads if thread.name in step.prerequisites])
+            delay_s = machine.get_time_s() - step.time_s
         machine.reap_processes()
         threads.append(threading.Thread(target=run_step, args=(machine, step), name=step.name, daemon=True))
         threads[-1].start()
     has_all_recorders = all(map(machine.has_clients, CENTERS))
-    while machine.get_time_s() < schedule.load_end_s + machine.options.settle_s:
+    load_end_s = schedule[-1].time_s + delay_s
+    # The last reads and history proofs follow the recorders' own timeout, and take minutes on a shared machine.
+    end_s = load_end_s + machine.options.settle_s * (2 if fleet.has_all_nodes(machine) else 1)
+    while machine.get_time_s() < end_s:
         time.sleep(1)
         machine.reap_processes()
         if has_all_recorders and not machine.list_processes("recorder") and not any(t.is_alive() for t in threads):
@@ -104,7 +119,7 @@ def run_schedule(machine: Machine) -> None:
     # A killed validator would have its newest entries in its write-ahead log only, which the checker does not read.
     machine.stop_processes(machine.list_processes("validator"), signal.SIGTERM)
     machine.stop_processes(machine.list_processes())
-    collect_results(machine, (machine.options.start_unix_s + schedule.load_end_s * machine.options.time_scale) * 1000)
+    collect_results(machine, int((machine.options.start_unix_s + load_end_s * machine.options.time_scale) * 1000))
     machine.print_progress("finished")
 
 
@@ -117,8 +132,7 @@ def main() -> int:
             run_schedule(machine)
         finally:
             machine.close_machine()
-        nodes = fleet.list_initial_nodes(machine)
-        if machine.select_local(nodes) != nodes:
+        if not fleet.has_all_nodes(machine):
             return int((machine.output / "errors").exists())
     return int(not check_results(arguments["promise_check"], arguments["output_directory"]))
 

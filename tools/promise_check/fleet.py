@@ -4,6 +4,7 @@ import json
 import os
 import random
 import shutil
+import signal
 import time
 from collections.abc import Sequence
 from pathlib import Path
@@ -120,6 +121,11 @@ def list_initial_nodes(machine: Machine) -> list[str]:
     return [*(name for center in CENTERS for name in list_center_nodes(center)), *list_satellites(machine)]
 
 
+def has_all_nodes(machine: Machine) -> bool:
+    nodes = list_initial_nodes(machine)
+    return machine.select_local(nodes) == nodes
+
+
 def start_fleet(machine: Machine) -> None:
     names = ["emulator", *list_initial_nodes(machine), "planner-1", "planner-2"]
     machine.start_nodes(names, binary=machine.options.upgrade_from)
@@ -167,14 +173,15 @@ def start_recorder(machine: Machine, name: str, center: int, duration_s: int, *o
     )
 
 
-def start_recorders(machine: Machine, center: int, duration_s: int, restored_satellites: list[int]) -> None:
+def start_recorders(machine: Machine, center: int, restored_satellites: list[int]) -> None:
+    """Their load lasts until `stop_load`."""
     options = machine.options
     http_address = get_service_address(machine, HTTP_PORT, center)
     # The last reads follow the timeout.
     timeout_option = f"--settle-timeout-s={options.settle_s * options.time_scale * 3 // 4}"
     divisor_option = f"--sampling-divisor={options.sampling_divisor}"
     start_recorder(
-        *(machine, str(center), center, duration_s),
+        *(machine, str(center), center, PLAN_WALL_DURATION_S),
         timeout_option,
         divisor_option,
         f"--rate={options.rate}",
@@ -191,22 +198,41 @@ def start_recorders(machine: Machine, center: int, duration_s: int, restored_sat
         f"--center={center}",
         f"--url=http://{http_address}",
         f"--durable-profile={write_profile(machine, 'python-durable', center)}",
-        f"--duration-s={duration_s * options.time_scale}",
+        f"--duration-s={PLAN_WALL_DURATION_S * options.time_scale}",
         f"--output={machine.create_output_path('python-records', f'python-{center}.jsonl')}",
     )
+
+
+def stop_load(machine: Machine) -> None:
+    names = [f"recorder-{prefix}{center}" for prefix in ["", "python-"] for center in CENTERS]
+    machine.send_signal(names, signal.SIGTERM)
+
+
+def run_governance(machine: Machine, subcommand: str, *arguments: Argument) -> None:
+    """Repeats the call while the governing center is down. A long --timeout would be spent on each dead center too."""
+    options = ["--as=administrator", f"--center={GOVERNING_CENTER}", "--void-commands"]
+    deadline_s = machine.get_time_s() + machine.options.settle_s
+    while True:
+        try:
+            machine.run_orbital("governance", subcommand, *options, *arguments)
+            return
+        except RuntimeError as error:
+            cause = str(error).rpartition("error: ")[2]
+            if "gave no verifiable answer" not in cause or machine.get_time_s() > deadline_s:
+                raise
+            machine.print_progress(f"repeating `governance {subcommand}`: {cause[:200]}")
 
 
 def apply_operation(machine: Machine, name: str, *actions: Sequence[Argument]) -> None:
     """Drafts, signs and submits a governance operation, and waits until it is in effect."""
     path = f"{name}.json"
-    client = ["--as=administrator", f"--center={GOVERNING_CENTER}", "--timeout=60s", "--void-commands"]
     for action in actions:
-        machine.run_orbital("governance", "draft", *client, path, *action)
+        run_governance(machine, "draft", path, *action)
     for number in [1, 2]:
         key_option = f"--key=cluster/governance/governor-{number}.key"
         machine.run_orbital("governance", "sign", path, key_option, "--genesis=cluster/genesis.json", "--void-commands")
     machine.print_progress(f"operation {name} is signed")
-    machine.run_orbital("governance", "submit", *client, path, "--wait")
+    run_governance(machine, "submit", path, "--wait")
     machine.print_progress(f"operation {name} is in effect")
 
 

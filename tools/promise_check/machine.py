@@ -162,7 +162,13 @@ class Machine:
             if self._is_closed:
                 raise RuntimeError(f"cannot run {command}: the run has ended")
             process = subprocess.Popen(
-                command, cwd=self.options.directory, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True
+                command,
+                cwd=self.options.directory,
+                stdout=subprocess.PIPE,
+                stderr=subprocess.PIPE,
+                text=True,
+                # Linux divides the CPU among sessions, and that of the nodes has hundreds of runnable threads.
+                start_new_session=True,
             )
             self._subcommands.append(process)
         output, error_output = process.communicate()

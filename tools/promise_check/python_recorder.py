@@ -4,6 +4,7 @@ import argparse
 import json
 import os
 import random
+import signal
 import threading
 import time
 from pathlib import Path
@@ -98,12 +99,15 @@ class Recorder:
                 cursor = error.next_cursor
 
     def record_run(self) -> None:
+        """The load ends after --duration-s, or at SIGTERM."""
         arguments = self._arguments
+        is_stopped = threading.Event()
+        signal.signal(signal.SIGTERM, lambda *_: is_stopped.set())
         self._write_event({"start": {"center": arguments.center}})
         threading.Thread(target=self._follow_commands, daemon=True).start()
         with DurableSubmitter(arguments.durable_profile, arguments.durable_profile.with_suffix(".outbox")) as submitter:
             end_s = time.monotonic() + arguments.duration_s
-            while time.monotonic() < end_s:
+            while time.monotonic() < end_s and not is_stopped.is_set():
                 self._write_entry()
                 entry = create_telemetry(SATELLITE, os.urandom(16))
                 submitter.store_entries([entry])

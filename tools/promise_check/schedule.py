@@ -24,12 +24,9 @@ class Step:
     time_s: int
     name: str
     run: Callable[[Machine], None]
-
-
-@dataclass(frozen=True)
-class Schedule:
-    steps: list[Step]
-    load_end_s: int
+    # The names of earlier steps that the schedule assumes to have ended. A machine that runs every node waits for them,
+    # and delays all later steps. Several machines cannot, since their drivers do not communicate.
+    prerequisites: tuple[str, ...] = ()
 
 
 def create_step(
@@ -93,19 +90,25 @@ def list_faults(satellites: list[str]) -> list[Step]:
         ),
         create_step(215, "growth", procedures.add_and_retire_nodes),
         create_step(235, "rotation", procedures.rotate_keys, 1003, rekeyed[0]),
-        create_step(240, "fork", procedures.fork_center, 1005, 20),
-        create_step(310, "readmission", procedures.readmit_satellites, readmitted, 35),
+        # Otherwise the hacked center has no mirror left.
+        replace(create_step(240, "fork", procedures.fork_center, 1005, 20), prerequisites=("destroyed-center",)),
+        # It needs the report of every gateway, and the root cannot register a gateway's new key without its quorum.
+        replace(
+            create_step(310, "readmission", procedures.readmit_satellites, readmitted, 35),
+            prerequisites=("hacked-center", "destroyed-center", "fork"),
+        ),
     ]
 
 
-def start_clients(machine: Machine, duration_s: int) -> None:
+def start_clients(machine: Machine) -> None:
     restored = [get_number(name) for name in select_satellites(fleet.list_satellites(machine), 0)]
     for center in filter(machine.has_clients, CENTERS):
         fleet.start_services(machine, center)
-        fleet.start_recorders(machine, center, duration_s, restored)
+        fleet.start_recorders(machine, center, restored)
 
 
-def create_schedule(machine: Machine) -> Schedule:
+def create_schedule(machine: Machine) -> list[Step]:
+    """The last step ends the load."""
     options = machine.options
     fault_steps = list_faults(fleet.list_satellites(machine))
     if unknown_names := set(options.only) - {step.name for step in fault_steps}:
@@ -126,5 +129,6 @@ def create_schedule(machine: Machine) -> Schedule:
         fault_offset_s -= max(0, fault_steps[0].time_s - 30)
     steps += [replace(step, time_s=step.time_s + fault_offset_s) for step in fault_steps]
     load_end_s = steps[-1].time_s + LAST_FAULT_DURATION_S
-    steps.append(create_step(load_start_s, "load", start_clients, load_end_s - load_start_s))
-    return Schedule(sorted(steps, key=lambda step: step.time_s), load_end_s)
+    steps.append(create_step(load_start_s, "load", start_clients))
+    steps.append(Step(load_end_s, "load-end", fleet.stop_load, tuple(step.name for step in steps)))
+    return sorted(steps, key=lambda step: step.time_s)
