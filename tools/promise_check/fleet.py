@@ -14,6 +14,7 @@ from machine import (
     CENTERS,
     Argument,
     Machine,
+    Table,
     list_center_nodes,
     read_toml,
     replace_file,
@@ -41,6 +42,8 @@ PASS_S = 480
 MIN_PASS_INTERVAL_S = 6000
 PLAN_WALL_DURATION_S = 1500
 PLANNER_HORIZON_S = 3 * 86400
+# Scrubbers bypass the page cache. At their default rate, those of a whole fleet saturate a disk and stall every fsync.
+MACHINE_SCRUB_BYTES_PER_S = 16 << 20
 # Offsets for `Machine.get_port`.
 ADDED_CENTER_PORT = 0
 ADDED_SATELLITE_PORT = 8
@@ -108,9 +111,19 @@ def create_fleet(machine: Machine) -> None:
         write_key(machine.cluster / name / "next.key", f"{machine.key_seed} next {name}")
     for name in machine.list_local_nodes("satellite", "gateway"):
         machine.set_node_options([name], log_directory=str(machine.create_output_path("cluster", name, "logs")))
+    limit_scrub_rates(machine)
     for name in ["genesis.json", "clock.toml", "plan.ionrc"]:
         shutil.copy(machine.cluster / name, machine.create_output_path("cluster", name))
     os.sync()
+
+
+def limit_scrub_rates(machine: Machine) -> None:
+    names = machine.list_local_nodes("validator")
+
+    def limit_rate(config: Table) -> None:
+        config["scrub_bytes_per_s"] = min(config["scrub_bytes_per_s"], MACHINE_SCRUB_BYTES_PER_S // len(names))
+
+    machine.update_configs(names, limit_rate)
 
 
 def list_satellites(machine: Machine) -> list[str]:
