@@ -29,7 +29,7 @@ too early, and from a rejoin that outlasted the run. Everything else ran once.
 | P4 | Each read has a status and a proof | History | Held for 1,668 reads, 79 under a witnessed header |
 | P5 | Without a root quorum the ground accepts entries, and no new burn runs | Reproductions only | No recorded run had a verdict |
 | Storage | A validator with an old, empty or damaged disk catches up before it answers, from the snapshots of its log, and audits pass | History | Held |
-| Lost center | No root-final entry is lost | Reproductions | Held |
+| Lost center | No root-final entry is lost, and only the last 5 s of ground-final ones | Reproductions, two steps of the schedule | Held; 37 of 98,275 acknowledged entries were lost |
 | Archives | Backups restore; any three shards rebuild an archive | Reproductions, for backups | Held. Shards were not checked |
 | Clients | Subscriptions have no gap, complete searches and lists omit nothing, and checkpoints are fresh | History | Held |
 | Mission gate | Each forwarded packet is logged once and in order; durable entries become root-final | History | Held for 17,147 packets. Command ports were `unordered` |
@@ -75,5 +75,8 @@ The upgrade, the console, keys outside the process and staged rollouts were not 
 | 49 scrubbers read at 4 MiB/s each, past the page cache | The disk was at its limit of 100 MB/s, each `fsync` took seconds, and gateways missed their passes | A machine's validators share 16 MiB/s |
 | The last reads follow the recorders' timeout, but the driver allowed a quarter of it for them | "Has not finished" in earlier runs | On one machine it waits twice as long. The recorders' timeout is unchanged |
 | Finding 1 | It ended two runs, and a third was stopped for it | In the product |
+
+With those changes and `fsync` disabled, a run of only `empty-disk` and `destroyed-center` held 56 of 57 rules, over 331 executions and 135 `cancelled` commands. The other rule says that a recorder did not
+finish: I killed it for lack of time, while it awaited the successor of an orphaned burn, which ends only with its window.
 
 No rule was changed. I first took the stall of the root after a committee change for a protocol fault; it began with the disk's saturation.
