@@ -279,6 +279,7 @@ Each entry says who found the bug, its cause, the fix, the test and the cost. Th
 - [An orphaned entry without a receipt made its log unreadable for good](bug-entry-without-receipt-blocks-lists.md)
 - [A forecast relied on passes in a declared outage](bug-forecast-ignores-declared-outage.md)
 - [A forecast gave an image a fixed share of every pass](bug-forecast-ignores-frame-loss.md)
+- [A forecast ignores that a slow uplink cannot carry a command in one pass](bug-forecast-ignores-slow-uplink.md)
 - [Forecasts were confident and hours early during a view change](bug-forecast-ignores-view-change.md)
 - [A held burn read `accepted`, and could not be confirmed](bug-held-reads-accepted.md)
 - [Reports and proofs named an approver on whose signature a burn had not run](bug-history-names-revoked-approver.md)

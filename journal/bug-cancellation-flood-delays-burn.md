@@ -31,6 +31,8 @@ and revoking the operator drops the entries (`delay_command_by_cancellations_tha
 | Pack the entries without loss | The test's 170 entries name 13,600 random identifiers, so 435 kB is the least. That passes the test, but a third center or random evidence fills the pass again |
 | Send only the cancellations of commands that the sender knows | A carrier may hold a command that the gateway does not |
 | The signer also signs a list of 8-byte tags, which goes first | 4 to 7 times fewer bytes, and a new format. It fails again with 42 centers |
+| A limit in the client, at the issue | A hacked operator skips it, and it refuses an honest operator's cancellation |
+| Beyond a signer's share, an entry blocks only if the target lists one of its commands | The flooder names one of its own commands on board in each entry. A burn could also start a successor that a carrier brings later |
 | Validators refuse by the usage that gateways report from other centers | Entries at two centers race, so it is no bound |
 
 Under the barrier's invariant a target must learn every identifier first, so only a fleet-wide limit at admission bounds the delay. That is the first option. It becomes usable once one target

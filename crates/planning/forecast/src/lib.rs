@@ -518,6 +518,19 @@ mod tests {
         }
     }
 
+    /// Open bug: `journal/bug-forecast-ignores-slow-uplink.md`. Each pass carries 480 bytes, which is less than a root proof.
+    #[test]
+    #[should_panic(expected = "the forecast ignores the size of the command")]
+    fn delay_command_that_exceeds_a_pass_of_a_slow_uplink() {
+        let check_burn = |input: &mut ForecastInput<'_>| {
+            let contacts = input.plan.get_contacts().iter().map(|contact| Contact { bytes_per_s: 1, ..*contact });
+            let forecast = compute_forecast(&ForecastInput { plan: &ContactPlan::new(contacts), ..*input });
+            let is_delayed = forecast.uplinked.late.is_none_or(|time| time > convert_hours(4));
+            assert!(is_delayed, "the forecast ignores the size of the command");
+        };
+        forecast_command(check_burn, &VoteProgress { is_final: true, ..VoteProgress::default() });
+    }
+
     /// The gateway has sent 2,000 frames to satellite 3.
     fn create_lossy_health(repeated_count: u16) -> FleetHealth {
         let uplink_losses = [(NodeId(3), FrameLoss { sent_count: 2000, repeated_count })].into();
