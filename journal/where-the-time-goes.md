@@ -66,3 +66,19 @@ All 549 burns that were due ran on time, no promise was broken, and no acknowled
 **The proof got slower:** 1.32 times its limit at 99%, against 1.11, and the median excess doubled from 0.21 to 0.41 h. A pass has 127 kB at p99 instead of 141, where the simulator has 62.
 One run each cannot separate the causes. The satellites' host took 18% of their CPU time instead of 8%, which the speed multiplies. Blocks are also further apart now, so a late endorsement may wait longer for its block.
 The next step is this scenario, with its outage, in the simulator at both commits.
+
+## The same scenario in the simulator
+
+At 51459b37, with the outage: a proof takes 1.97 h at p50 and 2.30 h at p99, and a pass has 120 kB at p99. So the 127 kB were no fault of real processes. The 62 kB are of a whole day without
+that outage, and I had compared different scenarios.
+
+The wait differs only in the storm. Before it, the real run's medians per half hour are within 7 minutes of the simulator's. Burns of centers 1001 and 1005 missed the last endorsed block from 10 s of wall time before the outage,
+and the others from 2 s before. After the outage, the first proof came 10 s of wall time later than simulated. At speed 120, each such 10 s are 20 minutes.
+
+## Questions for the release
+
+Each needs six loaded centers, which one machine cannot carry beside the satellites, so the same seven machines answer them.
+
+1. Is that excess wall time multiplied by the speed? Then the same run at speed 60 halves it.
+2. With endorsers, is the wait of 31 satellites under full load within 5% of the simulator's?
+3. Does the whole schedule of the [promise check](promise-check.md) hold? On one machine its 49 validators saturated the disk, and it [had no verdict](promise-check-of-format-4.md).
