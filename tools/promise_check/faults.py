@@ -177,7 +177,7 @@ def restore_from_backup(machine: Machine, name: str, age_s: float) -> None:
     if not machine.select_local([name]):
         return
     backup = machine.cluster / name / "backup"
-    backup.mkdir()
+    machine.run_orbital("store", "init", backup)
     complete_until_ms = machine.get_unix_ms() - MAX_BACKUP_LAG_MS
     machine.run_orbital("store", "backup", "--config", machine.get_config_path(name), "--to", backup)
     write_audit(machine, f"backup-{name}", backup, complete_until_ms=complete_until_ms)
