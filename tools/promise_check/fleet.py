@@ -231,7 +231,8 @@ def run_governance(machine: Machine, subcommand: str, *arguments: Argument) -> N
             return
         except RuntimeError as error:
             cause = str(error).rpartition("error: ")[2]
-            if "gave no verifiable answer" not in cause or machine.get_time_s() > deadline_s:
+            is_center_down = "gave no verifiable answer" in cause or "no receipt within" in cause
+            if not is_center_down or machine.get_time_s() > deadline_s:
                 raise
             machine.print_progress(f"repeating `governance {subcommand}`: {cause[:200]}")
 

@@ -6,14 +6,15 @@ use crate::commands::{
 use anyhow::ensure;
 use orbital_client::{CommandFollower, CommandScope, UnreadLog};
 use orbital_history::{StateChange, VoidingCause};
-use orbital_protocol::{CommandId, GovernanceAction, GovernanceOperation, RootState, escape_text};
+use orbital_protocol::{CommandId, GovernanceAction, GovernanceOperation, LogId, RootState, escape_text};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 /// A log that yields nothing for this long counts as unread, so that a dead center barely delays a revocation.
 const READ_PROGRESS_TIMEOUT: Duration = Duration::from_secs(3);
-/// New commands can sustain a scan's progress without end, so no read is repeated for their sake after this time.
-const SCAN_TIMEOUT: Duration = Duration::from_secs(60);
+/// A principal's flood can sustain a scan's progress without end, so a revocation repeats no read after this time.
+const URGENT_SCAN_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args, Clone, Copy)]
@@ -78,20 +79,12 @@ impl OpenCommands {
     }
 }
 
-/// What a read that has left logs unread has achieved.
-#[derive(Clone, Copy)]
-struct ReadProgress {
-    /// It has advanced in an unread log.
-    has_advanced: bool,
-    /// A lookup has found an entry at any center.
-    has_found_entry: bool,
-}
+/// How far a log has been read, and how many entries the lookups at its center have found.
+type LogProgress = BTreeMap<LogId, (u64, u64)>;
 
-impl ReadProgress {
-    /// Only an operation that is not urgent waits for a long log beyond [`SCAN_TIMEOUT`].
-    fn justifies_next_read(self, elapsed: Duration, is_urgent: bool) -> bool {
-        if elapsed < SCAN_TIMEOUT { self.has_advanced || self.has_found_entry } else { self.has_advanced && !is_urgent }
-    }
+/// Only progress in an unread log counts, since the others have new commands for as long as the fleet is in use.
+fn has_progress(unread_logs: &[UnreadLog], previous: &LogProgress, current: &LogProgress) -> bool {
+    unread_logs.iter().any(|unread| current.get(&unread.log) != previous.get(&unread.log))
 }
 
 pub struct CommandScanner<'a> {
@@ -146,25 +139,18 @@ impl<'a> CommandScanner<'a> {
     /// Returns the logs of which entries may be missing.
     async fn read_logs(&self) -> Vec<UnreadLog> {
         let logs = Vec::from_iter(self.session.client.get_session().get_head().state.chain.logs.keys().copied());
-        let list_indexes = || Vec::from_iter(logs.iter().map(|log| self.follower.get_next_index(*log)));
-        let mut previous_indexes = list_indexes();
+        let get_position =
+            |log: LogId| (self.follower.get_next_index(log), self.follower.count_found_entries(log.center));
+        let get_progress = || LogProgress::from_iter(logs.iter().map(|log| (*log, get_position(*log))));
         let start_time = Instant::now();
         loop {
-            let previous_found_count = self.follower.count_found_entries();
+            let previous_progress = get_progress();
             let mut unread_logs = self.follower.read_logs(self.progress_timeout).await;
             unread_logs.retain(|unread| !unread.is_remainder_read);
-            let indexes = list_indexes();
-            let has_progress = |unread: &UnreadLog| {
-                logs.binary_search(&unread.log).is_ok_and(|position| indexes[position] > previous_indexes[position])
-            };
-            let progress = ReadProgress {
-                has_advanced: unread_logs.iter().any(has_progress),
-                has_found_entry: self.follower.count_found_entries() > previous_found_count,
-            };
-            if unread_logs.is_empty() || !progress.justifies_next_read(start_time.elapsed(), self.is_urgent) {
+            let is_overdue = self.is_urgent && start_time.elapsed() >= URGENT_SCAN_TIMEOUT;
+            if is_overdue || !has_progress(&unread_logs, &previous_progress, &get_progress()) {
                 return unread_logs;
             }
-            previous_indexes = indexes;
         }
     }
 
@@ -192,18 +178,18 @@ impl<'a> CommandScanner<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use orbital_protocol::NodeId;
 
     #[test]
-    fn end_scan_that_only_new_commands_sustain() {
-        let lookups = ReadProgress { has_advanced: false, has_found_entry: true };
-        assert!(lookups.justifies_next_read(SCAN_TIMEOUT / 2, true));
-        assert!(!lookups.justifies_next_read(SCAN_TIMEOUT, false));
-    }
-
-    #[test]
-    fn let_growing_log_delay_only_operation_that_is_not_urgent() {
-        let flood = ReadProgress { has_advanced: true, has_found_entry: true };
-        assert!(flood.justifies_next_read(SCAN_TIMEOUT, false));
-        assert!(!flood.justifies_next_read(SCAN_TIMEOUT, true));
+    fn count_progress_only_in_unread_logs() {
+        let [live_log, dead_log] = [1001, 1002].map(|center| LogId { center: NodeId(center), epoch: 0 });
+        let unread_logs = [UnreadLog::new(dead_log, "no answer")];
+        let previous = LogProgress::from([(live_log, (10, 5)), (dead_log, (10, 5))]);
+        let has_progress_at = |live_position, dead_position| {
+            has_progress(&unread_logs, &previous, &[(live_log, live_position), (dead_log, dead_position)].into())
+        };
+        assert!(!has_progress_at((20, 9), (10, 5)));
+        assert!(has_progress_at((10, 5), (11, 5)));
+        assert!(has_progress_at((10, 5), (10, 6)));
     }
 }

@@ -19,8 +19,6 @@ pub(super) struct SkippedEntries {
     /// The last orders of campaigns, of which only the newest are required.
     campaign_ends: Vec<LoggedEntry>,
     has_older_campaigns: bool,
-    /// How many entries the lookups have found.
-    found_count: u64,
 }
 
 #[derive(Default)]
@@ -30,6 +28,8 @@ struct CenterLookups {
     /// By log, the number of skipped entries, and the time of the last one.
     prefixes: BTreeMap<LogId, (u64, MissionTime)>,
     completed_ids: BTreeSet<CommandId>,
+    /// How many entries the lookups have found.
+    found_count: u64,
 }
 
 impl SkippedEntries {
@@ -51,9 +51,9 @@ impl SkippedEntries {
 }
 
 impl CommandFollower {
-    /// Returns a number that grows for as long as the lookups of skipped entries make progress.
-    pub fn count_found_entries(&self) -> u64 {
-        self.skipped.lock().found_count
+    /// Returns a number that grows for as long as the lookups of skipped entries at `center` make progress.
+    pub fn count_found_entries(&self, center: NodeId) -> u64 {
+        self.skipped.lock().centers.get(&center).map_or(0, |lookups| lookups.found_count)
     }
 
     /// Returns whether the follower has skipped the start of some log.
@@ -200,8 +200,8 @@ impl CommandFollower {
             };
             let mut catalog = self.catalog.lock().await;
             let mut skipped = self.skipped.lock();
-            skipped.found_count += listing.entries.len() as u64;
             let lookups = skipped.centers.get_mut(&center).expect("only such a center has lookups");
+            lookups.found_count += listing.entries.len() as u64;
             for (location, proven) in listing.entries {
                 if lookups.prefixes.get(&location.log).is_some_and(|(end_index, _)| location.index < *end_index) {
                     catalog.add_entry(proven.entry.into());
