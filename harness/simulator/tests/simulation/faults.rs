@@ -370,3 +370,9 @@ fn keep_promises_on_fork_seeds_that_have_failed() {
 fn deliver_root_final_burn_whose_witnessed_block_is_abandoned() {
     assert_seeds_pass_in_mode([100_011_022], FinalityMode::Endorsed);
 }
+
+/// The closing of the command's epoch becomes final while the auditor reads its status.
+#[test]
+fn forecast_no_command_whose_epoch_closes_during_the_lookup() {
+    assert_seeds_pass_in_mode([101_412_424], FinalityMode::Endorsed);
+}

@@ -188,7 +188,9 @@ impl CommandReport {
             obstacles.extend(approval_obstacle.filter(|_| stage == CommandStage::WindowEnded));
             return obstacles;
         }
-        obstacles.extend((stage == CommandStage::Contested).then_some(Obstacle::Contested));
+        let closed_status = self.find_closing_after_lookup(state);
+        let is_forked = matches!(closed_status, Some(EpochStatus::Forked { .. }));
+        obstacles.extend((stage == CommandStage::Contested || is_forked).then_some(Obstacle::Contested));
         if !self.release.was_approved {
             let refusal = self.check_approvability(state, now).err().or_else(|| self.campaign_refusal.clone());
             obstacles.extend(refusal.filter(|_| obstacles.is_empty()).map(Obstacle::Unapprovable));
@@ -204,7 +206,8 @@ impl CommandReport {
             obstacles.extend(self.find_cancellation_obstacle());
         }
         obstacles.extend(self.find_group_obstacle());
-        obstacles.extend(evidence.is_voiding_pending.then_some(Obstacle::VoidingPending));
+        let is_voiding_pending = evidence.is_voiding_pending || closed_status == Some(&EpochStatus::Closed);
+        obstacles.extend(is_voiding_pending.then_some(Obstacle::VoidingPending));
         obstacles.extend(evidence.stopped_predecessor.map(Obstacle::Predecessor));
         if self.is_authorized && stage.is_under_way() {
             obstacles.extend(evidence.is_image_missing.then_some(Obstacle::ImageMissing));
@@ -213,6 +216,15 @@ impl CommandReport {
             obstacles.extend(evidence.stall_cause.filter(is_credible).map(Obstacle::Stalled));
         }
         obstacles
+    }
+
+    /// Returns the status of the entry's log if `state` has closed it below the entry, which was proven under an older head.
+    /// The closing is then no pending operation any more, and only the next lookup shows it in the stage.
+    fn find_closing_after_lookup<'a>(&self, state: &'a RootState) -> Option<&'a EpochStatus> {
+        let log = state.chain.logs.get(&self.location.log)?;
+        // A command that its target has signed for outlives its entry.
+        let depends_on_entry = self.status == EntryStatus::GroundFinal && self.outcomes.is_empty();
+        (depends_on_entry && !log.status.is_active() && self.location.index >= log.get_size()).then_some(&log.status)
     }
 
     fn find_group_obstacle(&self) -> Option<Obstacle> {

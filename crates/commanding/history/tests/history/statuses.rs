@@ -684,6 +684,25 @@ fn forecast_no_burn_that_a_pending_operation_voids() {
 }
 
 #[test]
+fn forecast_no_burn_whose_log_closes_after_the_lookup() {
+    let forked = EpochStatus::Forked { culprits: Vec::new() };
+    for (log_status, expected) in [(forked, Obstacle::Contested), (EpochStatus::Closed, Obstacle::VoidingPending)] {
+        let mut ledger = Ledger::new();
+        let anchored_burn = ledger.log_burn(HOME);
+        let anchored_report = ledger.create_report(&anchored_burn);
+        ledger.finalize_logs();
+        let burn = ledger.log_burn(HOME);
+        let report = ledger.create_report(&burn);
+        ledger.head = ledger
+            .fleet
+            .finalize_block(&ledger.head, |state| state.chain.logs.get_mut(&HOME).unwrap().status = log_status);
+        let status = ledger.derive_status(&report, ledger.now);
+        assert_eq!((status.allows_forecast(), status.obstacles), (false, vec![expected]));
+        assert!(ledger.derive_status(&anchored_report, ledger.now).allows_forecast());
+    }
+}
+
+#[test]
 fn name_fork_or_closed_epoch_as_the_cause_of_an_orphaned_burn() {
     let forked = EpochStatus::Forked { culprits: Vec::new() };
     for (log_status, expected) in [(forked, Obstacle::ForkLost), (EpochStatus::Closed, Obstacle::EpochClosed)] {
