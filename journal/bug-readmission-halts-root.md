@@ -51,3 +51,6 @@ Eight of 5,300 fork seeds halted after a readmission. The five that were examine
 | The base disabled witness votes, so a readmitted satellite did not account for its lost ones. It took one of them for proof of an old disk, and rejoined again | A base that changes the committee raises the witness mark too |
 | The adopted locks still bound in the next committee, where the rejoins become final | They end with their committee, as stored locks do |
 | A certified change had a rival in its view, whose lock refused every child | The draft adopts no lock then, since none can be root-final |
+
+An uncertified change still needs the override if a rival has a larger anchor (seed 101412278, with every satellite wiped). The lost disks can have finalized the change or witnessed that anchor, and no claims can follow
+the change. The manual and the simulator's operators applied the override only against intact satellites; both now cover adopted locks too.

@@ -193,6 +193,19 @@ impl Simulation {
         relays.flat_map(|relay| relay.get_replica().list_checkpoint_locks()).any(|lock| lock.get_block() > *certified)
     }
 
+    /// Tests whether the base of `readmission` changes the committee, and lacks an adopted anchor of an active log. No child
+    /// of such a block can hold claims, so the readmitted satellites refuse them all.
+    pub fn has_adopted_lock_beyond_committee_change(&self, readmission: &ReadmissionPlan) -> bool {
+        let relays = self.context.scenario.fleet.get_centers().filter_map(|center| self.get_relay(center));
+        let mut blocks = relays.flat_map(|relay| relay.get_replica().list_tip_chain());
+        let Some((base, _)) = blocks.find(|(block, _)| block.id == readmission.base) else { return false };
+        let mut checkpoints = readmission.locked_anchors.iter().map(|anchor| anchor.statement.checkpoint);
+        base.state.registry.committee.epoch > base.id.committee_epoch
+            && checkpoints.any(|Checkpoint { log, size, .. }| {
+                base.state.get_active_validators(log).is_some() && size > base.state.get_log_size(log)
+            })
+    }
+
     /// Fails if a running gateway knows a higher certified block or view than `readmission` names. A defect in the plan
     /// must not make the lost votes look like a fault outside the model.
     pub fn check_readmission(

@@ -376,3 +376,9 @@ fn deliver_root_final_burn_whose_witnessed_block_is_abandoned() {
 fn forecast_no_command_whose_epoch_closes_during_the_lookup() {
     assert_seeds_pass_in_mode([101_412_424], FinalityMode::Endorsed);
 }
+
+/// Every satellite is wiped, so only adopted locks refuse the base. See `journal/bug-readmission-halts-root.md`.
+#[test]
+fn resume_root_after_overriding_adopted_locks_at_a_committee_change() {
+    assert_seeds_pass_in_mode([101_412_278], FinalityMode::Endorsed);
+}
