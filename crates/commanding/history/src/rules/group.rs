@@ -153,10 +153,12 @@ impl CommandReport {
         if now > member.get_order().get_start_deadline() {
             return Err(CommandRefusal::Expired(choice));
         }
+        let is_unselected = member.role == GroupRole::Alternative
+            && !group.list_selections(choice).any(GroupOrder::is_effective_decision);
         let ends_member = |decision: &&GroupOrder| {
             decision.revision > member.revision
                 && decision.get_chosen_member() != Some(choice)
-                && (decision.role == GroupRole::Selection || member.role != GroupRole::Alternative)
+                && (decision.role == GroupRole::Selection || !is_unselected)
         };
         match group.find_last_decision().filter(ends_member) {
             Some(decision) => Err(CommandRefusal::Superseded { command: choice, decision: decision.get_id() }),

@@ -163,6 +163,26 @@ fn refuse_repeated_selection_unless_target_may_lack_the_first() {
 }
 
 #[test]
+fn refuse_selection_of_alternative_whose_selection_a_replacement_overrides() {
+    for (outcome, expected) in [
+        (None, Some("superseded")),
+        (Some(OutcomeKind::Executed), Some("superseded")),
+        (Some(OutcomeKind::Replaced), None),
+    ] {
+        let mut ledger = Ledger::new();
+        let default = ledger.log_burn(HOME);
+        let alternative = log_member(&mut ledger, &default, true, &[OPERATOR, APPROVER]);
+        let selection = draft_selection(&ledger, OPERATOR, &alternative, false).unwrap().1;
+        ledger.log_order(HOME, &selection, &[OPERATOR, APPROVER]);
+        log_member(&mut ledger, &alternative, false, &[OPERATOR, APPROVER]);
+        if let Some(kind) = outcome {
+            ledger.log_outcome(&selection, kind);
+        }
+        assert_eq!(draft_selection(&ledger, OPERATOR, &alternative, false).err(), expected, "{outcome:?}");
+    }
+}
+
+#[test]
 fn warn_that_cancellation_of_replacement_does_not_restore_original() {
     let mut ledger = Ledger::new();
     let original = ledger.log_burn(HOME);

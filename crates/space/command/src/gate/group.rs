@@ -88,6 +88,10 @@ impl Gate {
             });
             if let Some((revision, member)) = replacements.map(|(id, order)| (order.get_group_revision(), *id)).max() {
                 self.set_group(group_id, GroupState { revision, choice: Some(member), ..group });
+                // Unlike other alternatives, the selected one must not outlast its replacement.
+                if let Some((previous, _)) = members.iter().find(|(id, _)| *id != member && group.choice == Some(*id)) {
+                    self.end_member(*previous, OutcomeKind::Replaced);
+                }
             }
         }
         self.end_excluded_members(group_id, 0);
@@ -159,11 +163,15 @@ impl Gate {
                 GroupRole::Replacement if revision == group.revision => OutcomeKind::Replaced,
                 _ => continue,
             };
-            if self.is_run_unconfirmed(member) {
-                self.refuse_command(member, kind);
-            } else {
-                self.report_outcome(member, kind);
-            }
+            self.end_member(member, kind);
+        }
+    }
+
+    fn end_member(&mut self, member: CommandId, kind: OutcomeKind) {
+        if self.is_run_unconfirmed(member) {
+            self.refuse_command(member, kind);
+        } else {
+            self.report_outcome(member, kind);
         }
     }
 

@@ -156,6 +156,24 @@ fn keep_alternatives_of_replaced_default_and_ignore_older_selection() {
 }
 
 #[test]
+fn end_selected_alternative_once_its_replacement_is_ready() {
+    let mut satellite = TestSatellite::new();
+    let default = create_timed_burn(1, from_hours(4), None);
+    let alternative = create_member(2, 3, &[&default], true);
+    let mut replacement = create_timed_burn(3, from_hours(5), None);
+    let rivals = [&alternative, &default].map(GroupMember::from_order).to_vec();
+    replacement.set_group_link(GroupLink { first: Some(rivals[1]), revision: 3, is_alternative: false, rivals });
+    let [_, selected] = [&default, &alternative].map(|order| satellite.uplink_order(order));
+    satellite.uplink_signed_order(&create_selection(&default, 2, Some(&alternative)), &BOTH_OPERATORS);
+    let command = satellite.uplink_order(&replacement);
+    assert_eq!(satellite.list_outcomes(selected), [Accepted, Replaced]);
+    let selection = satellite.uplink_signed_order(&create_selection(&default, 4, Some(&alternative)), &BOTH_OPERATORS);
+    assert_eq!(satellite.list_outcomes(selection), [Expired]);
+    satellite.run_gate_until(from_hours(6));
+    assert_eq!(satellite.list_outcomes(command), [Accepted, Executed]);
+}
+
+#[test]
 fn run_nothing_of_group_without_default_or_selection() {
     let mut satellite = TestSatellite::new();
     let command = satellite.uplink_order(&create_member(1, 2, &[], true));
