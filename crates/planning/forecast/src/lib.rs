@@ -21,6 +21,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 use std::collections::BTreeMap;
+use transfer::compute_vote_time;
 
 /// A prime, for [`draw_trials`]. One trial is the median.
 const TRIAL_COUNT: usize = 101;
@@ -265,11 +266,31 @@ impl ForecastInput<'_> {
         let topology = self.create_topology(contacts.iter().copied());
         let root_final =
             if self.progress.is_final { Some(self.now) } else { self.compute_root_final(trial_index, &topology) };
-        let arrivals = root_final.map(|time| topology.compute_arrivals(self.center, time)).unwrap_or_default();
         // The quantile of a logistic distribution with variance 1.
         let share = (trial_index as f64 + 0.5) / TRIAL_COUNT as f64;
         let deviation_count = (share / (1.0 - share)).ln() * 3f64.sqrt() / std::f64::consts::PI;
-        Trial { deviation_count, contacts, root_final, arrivals }
+        let arrivals = root_final.map(|time| self.compute_proof_arrivals(&topology, &contacts, time, deviation_count));
+        Trial { deviation_count, contacts, root_final, arrivals: arrivals.unwrap_or_default() }
+    }
+
+    /// The last vote arrives some time after the start of its pass, `root_final`. A contact that ends earlier carries no proof.
+    fn compute_proof_arrivals(
+        &self,
+        topology: &Topology,
+        contacts: &[Contact],
+        root_final: MissionTime,
+        deviation_count: f64,
+    ) -> NodeTimes {
+        let carries_last_vote = |contact: &&Contact| {
+            !self.progress.is_final
+                && contact.start == root_final
+                && (contact.sender.is_center() || contact.receiver.is_center())
+        };
+        let vote_times = contacts.iter().filter(carries_last_vote).map(|pass| compute_vote_time(pass, deviation_count));
+        let departure = vote_times.max().unwrap_or(root_final);
+        // `TRANSFER_ALLOWANCE_MS` covers the time within a pass.
+        let arrivals = topology.compute_arrivals(self.center, departure).into_iter();
+        arrivals.map(|(node, time)| (node, if time == departure { root_final } else { time })).collect()
     }
 
     fn compute_root_final(&self, trial_index: usize, topology: &Topology) -> Option<MissionTime> {
@@ -411,6 +432,22 @@ mod tests {
             let forecast =
                 forecast_with_health(|input| input.not_after = convert_hours(deadline_hour), &progress, &health);
             assert!((forecast.on_time_probability - expected).abs() < 0.1, "{forecast:?}");
+        }
+    }
+
+    #[test]
+    fn delay_late_case_if_pass_of_target_ends_before_the_last_vote_can_arrive() {
+        for (overlap_ms, expected_hour) in [(1500, 4), (60_000, 3)] {
+            let check_burn = |input: &mut ForecastInput<'_>| {
+                let end = convert_hours(3).add_ms(overlap_ms);
+                let (sender, receiver) = (CENTER, NodeId(4));
+                let uplink = Contact { start: MissionTime(end.0 - 480_000), end, sender, receiver, bytes_per_s: 2000 };
+                let plan = ContactPlan::new(input.plan.get_contacts().iter().copied().chain([uplink]));
+                let forecast = compute_forecast(&ForecastInput { plan: &plan, target: receiver, ..*input });
+                let late = convert_hours(expected_hour).add_ms(TRANSFER_ALLOWANCE_MS);
+                assert_eq!(forecast.uplinked, Estimate { expected: Some(convert_hours(3)), late: Some(late) });
+            };
+            forecast_command(check_burn, &VoteProgress { has_witness_votes: true, ..VoteProgress::default() });
         }
     }
 

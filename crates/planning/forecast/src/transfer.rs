@@ -1,4 +1,4 @@
-//! The time that an image takes over a target's uplinks.
+//! The time that an image takes over a target's uplinks, and that a vote takes within a pass.
 
 use crate::ForecastInput;
 use orbital_contact_plan::Contact;
@@ -15,6 +15,15 @@ const MAX_PRIOR_BYTES: f64 = 24_000.0;
 const PRIOR_BYTES_DEVIATION: f64 = 0.6;
 /// They take at most this share of a pass, because what one pass has carried the next need not.
 const MAX_PRIOR_SHARE: f64 = 0.9;
+/// An estimate of the median bytes in one direction of a pass until the gateway holds the satellite's vote.
+const VOTE_EXCHANGE_BYTES: f64 = 2000.0;
+
+/// Returns when `contact` has carried its part of the exchange of a block and a vote, at the latest just before its end.
+pub(crate) fn compute_vote_time(contact: &Contact, deviation_count: f64) -> MissionTime {
+    let exchange_bytes = VOTE_EXCHANGE_BYTES * (PRIOR_BYTES_DEVIATION * deviation_count).exp();
+    let delay_ms = (1000.0 * exchange_bytes / f64::from(contact.bytes_per_s)) as u64;
+    contact.start.add_ms(delay_ms.min(contact.end.get_ms_since(contact.start).saturating_sub(1)))
+}
 
 /// The part of an uplink that carries chunks.
 pub(crate) struct UplinkCapacity {
