@@ -232,6 +232,10 @@ impl Replicator {
         if has_new_status {
             self.tail_survey.restart_survey(now);
         }
+        if self.has_forked() {
+            // The log ends at its anchor, and the sources no longer serve a losing branch as their active one.
+            self.fetch.take_if(|fetch| fetch.goal == FetchGoal::Receipts);
+        }
         if lacks_new_anchor || has_new_status {
             self.is_settled = false;
             self.has_heard_mirrors = false;

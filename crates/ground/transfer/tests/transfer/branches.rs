@@ -17,8 +17,13 @@ fn create_forked_network(winner_count: u64) -> (Network, MemoryLog) {
     if winner_count > 0 {
         network.finalize_log(&winner);
     }
+    finalize_fork_evidence(&mut network, &prefix);
+    (network, prefix)
+}
+
+fn finalize_fork_evidence(network: &mut Network, prefix: &MemoryLog) {
     let [smaller, larger] = [2, 3].map(|tag| {
-        let checkpoint = compute_checkpoint(&network.extend_log(&prefix, 1, tag));
+        let checkpoint = compute_checkpoint(&network.extend_log(prefix, 1, tag));
         CheckpointCertificate::Receipt(network.fleet.sign_receipt(checkpoint, 1..=5))
     });
     let evidence = ForkEvidence { smaller, larger, prefix: None };
@@ -26,7 +31,22 @@ fn create_forked_network(winner_count: u64) -> (Network, MemoryLog) {
     network.set_head(
         fleet.finalize_block(&network.head, |state| state.apply_evidence(&fleet.context, &evidence).unwrap()),
     );
-    (network, prefix)
+}
+
+#[test]
+fn abandon_fetch_of_receipt_once_the_root_has_recorded_a_fork() {
+    let mut network = Network::new(Role::Successor);
+    let prefix = network.extend_log(&MemoryLog::default(), 10, 0);
+    let [winner, loser] = [(5, 1), (20, 2)].map(|(count, tag)| network.extend_log(&prefix, count, tag));
+    network.set_logs(1..=6, &loser);
+    network.run_for(ROUND_TRIP * 3 / 2);
+    assert!(network.chunk_request_count > 0 && network.local.log.get_size() == 0);
+    network.set_logs(1..=6, &winner);
+    network.finalize_log(&winner);
+    finalize_fork_evidence(&mut network, &prefix);
+    network.run_for(SETTLING_TIME);
+    assert_eq!(network.fork_indexes, [0u64; 0], "the losing branch was appended after the ruling");
+    assert_eq!(compute_checkpoint(&network.local.log), compute_checkpoint(&winner));
 }
 
 fn list_copied_trees(network: &Network) -> Vec<Checkpoint> {
