@@ -64,7 +64,9 @@ impl CommandReport {
         let is_withdrawn = !self.release.was_approved && self.was_withdrawn();
         let may_get_outcome =
             self.release.was_approved || is_withdrawn || !unread_centers.is_empty() || self.coverage.awaits_watermark;
-        let is_terminal = (!may_get_outcome || now > self.get_outcome_deadline()) && !self.release.has_pending_table;
+        // The root's ruling on the fork changes a contested stage, whichever branch wins.
+        let may_change = may_get_outcome || self.stage == CommandStage::Contested;
+        let is_terminal = (!may_change || now > self.get_outcome_deadline()) && !self.release.has_pending_table;
         match self.stage {
             _ if self.release.was_approved && is_terminal => (CommandStage::OutcomeUnknown, true),
             CommandStage::Withdrawn | CommandStage::Contested | CommandStage::Orphaned => (self.stage, is_terminal),

@@ -179,6 +179,19 @@ fn keep_withdrawn_burn_open_until_its_cancellation_is_answered_or_overdue() {
 }
 
 #[test]
+fn keep_unapproved_burn_open_while_it_is_contested() {
+    let mut ledger = Ledger::new();
+    let burn = create_timed_burn(&ledger);
+    ledger.log_order(HOME, &burn, &[OPERATOR]);
+    ledger.now = burn.not_after.add_ms(1);
+    for (status, expected) in [(EntryStatus::Contested, (Contested, false)), (EntryStatus::Orphaned, (Orphaned, true))]
+    {
+        ledger.entries.last_mut().unwrap().status = status;
+        assert_eq!(get_stage(&ledger, &burn), expected);
+    }
+}
+
+#[test]
 fn keep_terminal_stage_of_unapproved_burn_that_is_cancelled_afterwards() {
     let mut ledger = Ledger::new();
     let burn = create_timed_burn(&ledger);
