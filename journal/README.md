@@ -525,3 +525,4 @@ Each entry says who found the bug, its cause, the fix, the test and the cost. Th
 - [The scenario's operator gave up on a retirement](bug-scenario-abandons-retirement.md)
 - [The simulated operator expected an answer from a center without a quorum](bug-scenario-overcounts-quorum.md)
 - [Simulated operators ignored a hold from another incarnation](bug-simulated-operators-ignore-later-hold.md)
+- [A routine command of a fork's hidden branch was never sent (open)](bug-hidden-branch-command-is-not-sent.md)

@@ -1,6 +1,6 @@
 # A forecast ignores that a slow uplink cannot carry a command in one pass (open)
 
-**Found by** seed 3311008, which has asymmetric passes and loses a fifth of the frames.
+**Found by** seed 3311008, which has asymmetric passes and loses a fifth of the frames. Seed 3412025 has the same links and symptom.
 
 **Symptom.** Two root-final burns were forecast for the target's next pass, also in the late case. The gateway sent 2,678 bytes in that pass of 107 s, and began the first burn 12 s before its end. That burn ran one pass later, 50 minutes after the late case.
 
