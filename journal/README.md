@@ -145,6 +145,8 @@ Each area starts with its most important decision.
 ### Measurements
 
 - [where-the-time-goes](where-the-time-goes.md): The main job at full size: each phase, its limit and its tail
+- [release-measurements](release-measurements.md): Every run behind the performance page, beside the previous release and the baseline
+- [earlier-measurements](earlier-measurements.md): Figures of earlier commits that were not repeated, most of them from many machines
 - [baseline](baseline.md): The first end-to-end version, against which later ones are measured
 - [wait-tail](wait-tail.md): Why the slowest burns are last, what each cost gains, and what keeps the p99 above its targets
 - [command-load](command-load.md): What 65,000 commands a day cost, and why a simulated day stays above its target

@@ -1,7 +1,7 @@
 # What the bug fixes cost
 
 Commit `f00a75b6` against the release `59c83e23`, in three alternating runs on 32 AMD EPYC cores. Nothing was tuned, and no fix was measured alone.
-[Performance](../docs/performance.md#one-machine) has the medians, ranges and commands.
+[Performance](../docs/performance.md#ground-ledger) has the current figures and the commands.
 
 | Figure | Change of the median |
 |---|---|

@@ -22,7 +22,7 @@ other. Without a bound of its own, though, each anchor of an earlier interval wo
 
 **Rejected.** Choosing a substitute when the mirror fails: a copy starts at index 0, and would take days.
 
-**Cost.** Three copies of each log instead of two, and each byte crosses the WAN twice: [15.0 Mbit/s per center against 7.6](../docs/performance.md#mirrors). No format or message changes. If both mirrors are behind
+**Cost.** Three copies of each log instead of two, and each byte crosses the WAN twice: [15.0 Mbit/s per center against 7.6](earlier-measurements.md#mirrors). No format or message changes. If both mirrors are behind
 and one grows, a hazardous command waits up to an hour instead of 50 s; in a fleet of two centers the one mirror can cause that alone. With
 both mirrors down, or without a WAN, entries still have one copy.
 

@@ -19,7 +19,7 @@ satellite answers. One phase with 21 votes tolerates 6 faults (n >= 5f - 1); wit
 **Fix.** Two-phase finality is the default of `cluster init`, scenarios, random seeds, workloads, the demo and the planner's commands. Witness votes stay
 as an option, whose help text and draft state what it gives up. A scenario names its mode, so that the tests on real processes keep their witness votes.
 
-**Cost.** The wait for a root proof doubles; [performance](../docs/performance.md#planning) has both modes. The demo's burn is due 3 hours later.
+**Cost.** The wait for a root proof doubles; [the measurements](earlier-measurements.md#planning) have both modes. The demo's burn is due 3 hours later.
 No format changes.
 
 **Tests.** `rule_on_fork_despite_equivocating_proposers` uses the default. Its twin `..._with_witness_votes` is the expected failure.

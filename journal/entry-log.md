@@ -26,7 +26,7 @@ The first full-size run, on the shared development machine (load average 6 to 11
 3,600 bytes and 5.6 ms, rollback 14 ms, restart 1.1 ms, proof p99 1.1 ms, 178 MB resident, 35.8 bytes per entry, 3.4 million
 entries/s. Every target was met by a factor of 3 to 1,000, so the search stayed a plain 16-way descent and the fetch stayed
 sequential (2.4 million entries/s; overlapping request and append would gain perhaps half, not measured).
-[Performance](../docs/performance.md#fork-resolution) has the current figures.
+[The measurements](earlier-measurements.md#fork-resolution) have the figures.
 
 The same benchmark while other work kept the load average between 66 and 217. The late fork is
 `--entry-count 100000000 --fork-index 97000001 --winning-count 99000000`. Two of the three runs missed the proof target (6.8 and 7.7 ms).

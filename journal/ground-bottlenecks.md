@@ -7,7 +7,7 @@ reported a violation that nobody had read.
 
 "Seven machines" have 4 virtual cores each, on a tunneled network. Their speeds differ, the fifth fastest sets the pace, and the same build varies by about 7%
 between runs. Exploring runs took 5 or 6 s and verified every receipt, but skipped the comparison of the logs. Commit `a9f32551` has the `X_` switches named below.
-The first profiles used the first round's temporary build, which is not in this history. [Performance](../docs/performance.md#ground-ledger) has the result.
+The first profiles used the first round's temporary build, which is not in this history. [The measurements](earlier-measurements.md#seven-machines) have the result.
 
 ## The violation
 

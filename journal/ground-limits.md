@@ -7,7 +7,7 @@ All runs are on a 32-core virtual machine whose host was shared. Lists are in ru
 
 ## What held
 
-`many-clients`, `bursts`, `long-log` and `archived-log` [met their targets](../docs/performance.md#limits) without a change. Two harder variants did not reject anything either, in one run each with a killed leader:
+`many-clients`, `bursts`, `long-log` and `archived-log` [met their targets](earlier-measurements.md#limits) without a change. Two harder variants did not reject anything either, in one run each with a killed leader:
 2,000 clients in a closed loop got 47,000 entries/s with one submission outstanding each, and 79,000 with 16, at a p99 of 85 and 1,315 ms. 200 clients get about 100,000. Of the larger run's CPU time, 47% verifies signatures, and with 2,000 keys few of a batch share one.
 
 ## What failed: contended cores

@@ -8,7 +8,7 @@ entries/s; unbatched 114,700 against 11,900). The target is a factor of 2 in p99
 
 ## Result
 
-[Performance](../docs/performance.md#comparison-with-etcd-and-simplex) has the medians.
+[The measurements](earlier-measurements.md#comparison-with-etcd-and-simplex) have the medians.
 
 - **etcd:** the throughput target holds, and the p99 target does not. The p99 ratios of the three pairs are 1.52, 0.77 and 1.93, and the p50 is about equal.
   Raft needs one voting phase where Orbital needs two, and a round trip here takes about 3 ms.

@@ -46,7 +46,7 @@ it at the time limit: after 20 ms on a fast network, and later on a congested on
 
 ## Real processes
 
-Three alternating runs of 4 to 14 s on an idle 32-core AMD EPYC, in the order of the runs. [Performance](../docs/performance.md#faulty-leaders) has the attacks.
+Three alternating runs of 4 to 14 s on an idle 32-core AMD EPYC, in the order of the runs. [The measurements](earlier-measurements.md#faulty-leaders) have the attacks.
 
 | Figure | `10e8ad4` | `f3079fc` |
 |---|---|---|

@@ -27,7 +27,7 @@ The model in the tests had no slow start and sent one response after the other, 
 | No frequent polls in a long backlog | 95 Mbit/s | all of it |
 
 With real TCP between two network namespaces (20 Mbit/s, 150 ms, a queue of 50 ms, one run each), the median lag fell from 2.8 and 4.0 s to 1.1 s, and
-the largest from 8.7 to 1.8 s. [Performance](../docs/performance.md#mirrors) has the figures from separate machines. The 10 s at 24 centers
+the largest from 8.7 to 1.8 s. [The measurements](earlier-measurements.md#mirrors) have the figures from separate machines. The 10 s at 24 centers
 was not traced. A center with 3 cores reached 9.5 s before the change; after it, none of 24 with 8 cores exceeded 2.4 s.
 
 With two faulty owners, two sources that withhold records and a slow start for every response, the model's lag is 4.6 s. That leaves little margin, and

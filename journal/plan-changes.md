@@ -27,7 +27,7 @@ Only the last option was built; the others failed on paper.
 
 New elements move every pass by seconds, so removals plus additions would be twice the plan. A difference can instead
 clear a range of starts, and the drafter takes the smaller form for each part. A year of daily extensions of a 7-day plan
-holds at most 9 changes. [Performance](../docs/performance.md#plan-changes) has the sizes.
+holds at most 9 changes. [The measurements](earlier-measurements.md#plan-changes) have the sizes.
 
 A property test found a fault of the first restatement: it cleared from the target's first contact, so a cancelled contact that
 had started earlier survived. It now clears everything.

@@ -47,7 +47,7 @@ link (`tests/transfer/stripes.rs`) send 1.04 copies with a lag of 0.8 s, and use
 validators on each side the lag is at most 4.2 s, and the share 54 to 63%. The window alone fetches 120 chunks in 2.1 s at 80 ms, where one per
 round trip needs 12. Two faulty sources leave at least 0.54 of that rate. Records of a revoked key crossed the link 13 times.
 
-[Performance](../docs/performance.md#mirrors) has the figures from real machines.
+[The measurements](earlier-measurements.md#mirrors) have the figures from real machines.
 
 ## Mistakes
 
