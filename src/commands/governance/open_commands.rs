@@ -13,8 +13,9 @@ use std::time::{Duration, Instant};
 
 /// A log that yields nothing for this long counts as unread, so that a dead center barely delays a revocation.
 const READ_PROGRESS_TIMEOUT: Duration = Duration::from_secs(3);
-/// A principal's flood can sustain a scan's progress without end, so a revocation repeats no read after this time.
-const URGENT_SCAN_TIMEOUT: Duration = Duration::from_secs(60);
+/// Repeated lookups can find entries without end, and a principal's flood can extend a log without end. After this time,
+/// only an operation that is not urgent continues its scan, and only while it advances in a log.
+const SCAN_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args, Clone, Copy)]
@@ -83,8 +84,11 @@ impl OpenCommands {
 type LogProgress = BTreeMap<LogId, (u64, u64)>;
 
 /// Only progress in an unread log counts, since the others have new commands for as long as the fleet is in use.
-fn has_progress(unread_logs: &[UnreadLog], previous: &LogProgress, current: &LogProgress) -> bool {
-    unread_logs.iter().any(|unread| current.get(&unread.log) != previous.get(&unread.log))
+fn has_progress(unread_logs: &[UnreadLog], previous: &LogProgress, current: &LogProgress, elapsed: Duration) -> bool {
+    let mut positions = unread_logs.iter().filter_map(|unread| previous.get(&unread.log).zip(current.get(&unread.log)));
+    positions.any(|((previous_index, previous_found_count), (index, found_count))| {
+        index > previous_index || (elapsed < SCAN_TIMEOUT && found_count > previous_found_count)
+    })
 }
 
 pub struct CommandScanner<'a> {
@@ -147,8 +151,9 @@ impl<'a> CommandScanner<'a> {
             let previous_progress = get_progress();
             let mut unread_logs = self.follower.read_logs(self.progress_timeout).await;
             unread_logs.retain(|unread| !unread.is_remainder_read);
-            let is_overdue = self.is_urgent && start_time.elapsed() >= URGENT_SCAN_TIMEOUT;
-            if is_overdue || !has_progress(&unread_logs, &previous_progress, &get_progress()) {
+            let elapsed = start_time.elapsed();
+            let is_overdue = self.is_urgent && elapsed >= SCAN_TIMEOUT;
+            if is_overdue || !has_progress(&unread_logs, &previous_progress, &get_progress(), elapsed) {
                 return unread_logs;
             }
         }
@@ -181,15 +186,17 @@ mod tests {
     use orbital_protocol::NodeId;
 
     #[test]
-    fn count_progress_only_in_unread_logs() {
+    fn count_progress_only_in_unread_logs_and_lookups_only_until_timeout() {
         let [live_log, dead_log] = [1001, 1002].map(|center| LogId { center: NodeId(center), epoch: 0 });
         let unread_logs = [UnreadLog::new(dead_log, "no answer")];
         let previous = LogProgress::from([(live_log, (10, 5)), (dead_log, (10, 5))]);
-        let has_progress_at = |live_position, dead_position| {
-            has_progress(&unread_logs, &previous, &[(live_log, live_position), (dead_log, dead_position)].into())
+        let has_progress_at = |live_position, dead_position, elapsed| {
+            let current = [(live_log, live_position), (dead_log, dead_position)].into();
+            has_progress(&unread_logs, &previous, &current, elapsed)
         };
-        assert!(!has_progress_at((20, 9), (10, 5)));
-        assert!(has_progress_at((10, 5), (11, 5)));
-        assert!(has_progress_at((10, 5), (10, 6)));
+        assert!(!has_progress_at((20, 9), (10, 5), Duration::ZERO));
+        assert!(has_progress_at((10, 5), (11, 5), SCAN_TIMEOUT));
+        assert!(has_progress_at((10, 5), (10, 6), Duration::ZERO));
+        assert!(!has_progress_at((10, 5), (10, 6), SCAN_TIMEOUT));
     }
 }
