@@ -8,4 +8,4 @@ although its target had a two-way pass with gateway 1003 at 9,652 s, before any 
 **Cause.** Unknown: either the product withholds the command, or the observer expects too much, as in [an earlier seed](bug-observer-ignores-hidden-branch.md).
 The trace does not show which branch logged it; the second is assumed. No gateway had restarted, and none reported a rejected bundle before that pass.
 
-**Test.** None but the seed, which takes about two minutes on a loaded machine.
+**Test.** `send_routine_command_of_hidden_branch_before_the_ruling` expects the seed's failure, which 60cf73cb still has. It takes about two minutes.

@@ -382,3 +382,11 @@ fn forecast_no_command_whose_epoch_closes_during_the_lookup() {
 fn resume_root_after_overriding_adopted_locks_at_a_committee_change() {
     assert_seeds_pass_in_mode([101_412_278], FinalityMode::Endorsed);
 }
+
+/// See `journal/bug-hidden-branch-command-is-not-sent.md`.
+#[test]
+#[ignore = "takes minutes"]
+#[should_panic(expected = "command 7 is Orphaned with the logged outcomes {}: it could have started at")]
+fn send_routine_command_of_hidden_branch_before_the_ruling() {
+    assert_seeds_pass_in_mode([24_412_045], FinalityMode::Endorsed);
+}
