@@ -106,10 +106,16 @@ fn execute_campaign_after_one_approval_unless_a_part_is_cancelled() {
 fn cancel_campaign_with_few_entries_at_both_centers() {
     let cluster = TestCluster::create_with_passes(2);
     get_stdout(cluster.run_orbital("cluster up"));
-    let steps = String::from_iter((0..64).map(|index| format!("[[step]]\npacket = \"1100c0000001c0{index:02x}\"\n")));
+    // A successor would end as `predecessor-failed` if its own cancellation came a pass later.
+    let format_step = |index: u32| {
+        let start_min = 190 * 60 + 5 * index;
+        format!(
+            "[[step]]\npacket = \"1100c0000001c0{index:02x}\"\nindependent = true\nexecute_at = \"+{start_min}min\"\n"
+        )
+    };
+    let steps = String::from_iter((0..64).map(format_step));
     let header = "name = \"load\"\nreason = \"test\"\nsatellites = [1, 2]\nvalid_for = \"200h\"\n";
-    cluster
-        .write_file("campaign.toml", format!("{header}{}", steps.replacen("]]\n", "]]\nexecute_at = \"+190h\"\n", 1)));
+    cluster.write_file("campaign.toml", format!("{header}{steps}"));
     let id = cluster.run_json("campaign issue campaign.toml")["id"].as_str().unwrap().to_owned();
     get_stdout(cluster.run_client(&format!("campaign approve {id} --as operator-2")));
     // The approver is not the owner, so the entries need the commands as evidence.
