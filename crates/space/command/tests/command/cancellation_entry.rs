@@ -170,3 +170,18 @@ fn split_targets_into_entries_within_the_limits() {
         assert_eq!(signed.authorize(&ledger.keys.context, &ledger.head.state.registry), Ok(CommandClass::Routine));
     }
 }
+
+#[test]
+fn end_successor_as_cancelled_only_if_the_entry_of_its_predecessor_names_it() {
+    for (target_count, expected) in [(2, Cancelled), (1, PredecessorFailed)] {
+        let mut satellite = TestSatellite::new();
+        let first = create_owned_burn(0, Some(from_hours(1)));
+        let second = CommandOrder { predecessor: Some(first.compute_id()), ..create_owned_burn(1, None) };
+        let orders = [first, second];
+        let commands = [0, 1].map(|index| satellite.uplink_order(&orders[index]));
+        cancel_orders(&mut satellite, &orders[..target_count], &[OWNER]);
+        satellite.run_gate_until(from_hours(2));
+        assert_eq!(satellite.executed, []);
+        assert_eq!(commands.map(|command| satellite.list_outcomes(command).pop()), [Some(Cancelled), Some(expected)]);
+    }
+}
