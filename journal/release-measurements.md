@@ -5,7 +5,8 @@
 The [performance page](../docs/performance.md) cited 14 commits. Most of its scenarios ran with an option, and many figures came from test builds on an overloaded machine.
 It now has one commit, `f1fffb0f`, with the defaults. What could not be repeated moved to [earlier measurements](earlier-measurements.md).
 
-All runs are release builds on virtual machines with 32 AMD EPYC cores and 128 GiB that ran nothing else, on shared hosts. Lists are in run order, and no run of these commits is left out.
+All runs are release builds on virtual machines with 32 AMD EPYC cores and 128 GiB that ran nothing else, on shared hosts. Lists are in run order.
+Every run of `f1fffb0f` is here or on the performance page. Later commits fix status, forecasts, exclusion groups and a fetch after a fork, and were not measured.
 
 ## The main number
 
@@ -72,6 +73,15 @@ One deterministic run per commit. No run had a violation.
 | `hidden-commands` | 2.25, 1.33 | 3.08, 2.25 | 55, 66 |
 | `lost-disks` | 1.75, 1.17 | 2.17, 1.17 | 79, 93 |
 | `timed-commands` | 1.33, 1.17 | 1.33, 1.08 | 70, 90 |
+| Generated: `random` | 6.41, 3.85 | 10.45, 7.88 | 69, 85 |
+| `polar-orbits` | 1.17, 0.66 | 1.74, 1.44 | 22, 28 |
+| `inclined-orbits` | 1.68, 1.01 | 2.49, 1.89 | 25, 32 |
+| `ring` | 5.55, 3.29 | 8.97, 6.44 | 57, 72 |
+| `fleet-windows` | 5.29, 5.29 | 5.29, 5.29 | 83, 102 |
+| `one-way` | 9.08, 5.26 | 14.62, 13.77 | 179, 182 |
+| `asymmetric` | 6.41, 3.86 | 10.66, 7.92 | 88, 107 |
+| `drift` | 6.27, 3.53 | 10.15, 8.31 | 70, 87 |
+| `weather` | 9.94, 5.66 | 15.76, 11.64 | 83, 106 |
 
 A first run of `a96668e5` that included `large-fleet` did not finish in 13 minutes, so that scenario has no comparison.
 
@@ -84,8 +94,10 @@ A first run of `a96668e5` that included `large-fleet` did not finish in 13 minut
 | 740002 | 1.96; 2.32 | 2.23; 3.51 | 0 | 620 of 620 | 93.8 | 269; 777 |
 | 740003 | 1.96; 2.31 | 2.25; 3.57 | 0 | 627 of 627 | 108.9 | 280; 797 |
 | Everyday, 740001 | 2.49; 2.81 | 4.45; 8.95 | 1 | 53 of 53 | 46.7 | 61; 483 |
+| With 42 centers | 2.49; 2.81 | 4.46; 8.96 | 1 | 53 of 53 | 89.7 | 399; 2,176 |
+| Uploads, 740001 | 2.73; 3.16 | 1.72; 7.53 | 16 | 293 of 293; routine 83,757 of 83,773 | 53.6 | 742; 7,879 |
 
-They ran beside each other and the scenarios, on 25 cores. The storm's pass had 49.6 kB, and 62 kB with the planner, on the seed that it was [tuned with](pass-bytes.md). On new seeds it misses both targets, the second in one run of three.
+They ran beside each other and other simulations, and the last two on a busy host. The storm's pass had 49.6 kB, and 62 kB with the planner, on the seed that it was [tuned with](pass-bytes.md). On new seeds it misses both targets, the second in one run of three.
 
 ## The ground
 
@@ -116,3 +128,17 @@ The third `six-centers` run of `f1fffb0f` had one view change.
 | `many-clients` | 23.6, 14.3, 14.0 | 190, 30.7, 32.7 | 19, 21, 35 | **1,784**, 0, 0 |
 
 The rejections fell in the round in which the host withheld 36 CPU seconds. That is the likely cause, and it is not confirmed.
+
+## Single runs on a busy host
+
+The last benchmark ran `f1fffb0f` alone, once. Its host withheld 615 CPU seconds during the 752 s of the simulations and the growth, history and search benchmarks, which ran beside each other and a build.
+It withheld 1,030 during the 514 s of the interfaces and long logs, and 1,053 during the demo. The performance page has those figures.
+
+**`archived-log` failed.** Of 5,000 proofs per second for 10 s over 40 million entries, 39,105 reads failed, and their p99 was 8.8 s. No answer was wrong and no entry was rejected. The busiest validator used 1.87 cores.
+The same run [passed at `179ba77b`](earlier-measurements.md#limits) with 4.4 ms, and `long-log` passed directly afterwards. There was no time to repeat it, so whether the host or a regression is the cause is open.
+
+**The year was not repeated,** since it takes longer than a run could last. In 110 days, a day cost 8.5 CPU s around day 10, 6.8 s from day 41 to 70, and 4.9 s in the last month. That follows the load beside it, and says nothing about growth.
+The trial at `420b44f9` had 4.4 s around day 10 and 6.7 s from day 41 to 70, so the target of 1.2 times the tenth day [is probably still missed](earlier-measurements.md#a-year-and-a-soak).
+
+That trial also wiped a validator of 5 million entries with an archive. It voted after 3.3 s, but logged no start from a snapshot, so the run does not measure snapshots.
+Its `catch-up` reached 916,000 entries/s against a target of 1,000,000, beside three other benchmarks. Neither was repeated.
