@@ -160,6 +160,7 @@ Each area starts with its most important decision.
 ### Checkers and simulation
 
 - [promise-check](promise-check.md): A separate recorder and checker of the guarantees, and its findings
+- [release-check](release-check.md): What ran on which commit before the release of format 4, and what it found
 - [promise-check-of-format-4](promise-check-of-format-4.md): An independent list of the promises, how each was checked, and three findings
 - [simulator](simulator.md): Production code on virtual time, and what random seeds found
 - [observer](observer.md): How the observer judges executions, and which mutant each scenario catches

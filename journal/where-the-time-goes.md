@@ -82,3 +82,32 @@ Each needs six loaded centers, which one machine cannot carry beside the satelli
 1. Is that excess wall time multiplied by the speed? Then the same run at speed 60 halves it.
 2. With endorsers, is the wait of 31 satellites under full load within 5% of the simulator's?
 3. Does the whole schedule of the [promise check](promise-check.md) hold? On one machine its 49 validators saturated the disk, and it [had no verdict](promise-check-of-format-4.md).
+
+## At 4fd47744, and half the speed
+
+One run at speed 60. My script failed to restart center 1001, so its outage lasted 71 mission minutes instead of 30, and the checker rightly reported a center that was due back and accepted nothing.
+That was the only violation. All 549 burns that were due ran on time, and all 100 million acknowledged entries were in the logs.
+
+| | Half | 90% | 99% | Last | Limit for these passes, at half; 99% | Why the last were last |
+|---|---|---|---|---|---|---|
+| An entry's receipt, at the five centers that stayed up | | | 66 to 144 ms | | | The slowest center had lost its leader. None rejected an entry |
+| Each satellite's first answer after the slowest burn | 1.13 h | 3.30 h | | 6.90 h | | 50 had no earlier pass, and 13 are dead. The quorum had answered after 1.62 h |
+| **A burn's root proof** | **2.27 h** | **3.13 h** | **3.24 h** | **3.26 h** | **1.67; 3.10 h** | The killed endorser: the sweep of half of the burns started only after its return |
+| The burn on board | 2.88 h | 3.78 h | 4.46 h | one never; not traced | 2.19; 3.61 h | Waiting for the target's pass after a late proof |
+
+| Each | Computing | Sending | On disk | Waiting, and for what |
+|---|---|---|---|---|
+| Satellite | 0.002 cores at speed 60 | 0.04% of mission time; it receives for 0.41% | 0.1% of the samples | 94.9% for a pass, and 4.7% idle within one |
+| Gateway | 0.11 cores | | 1.4% | For passes; asleep in 71% |
+| Planner | 0.39 cores | | 0% | Asleep in 50% |
+| Validator | 0.46 cores, and 0.19 in the kernel | | 1.5% | For a core: runnable in 90% |
+
+**Question 1: mostly yes.** A burn's median excess over its limit fell from 0.41 to 0.09 h, and only the burns of the last minute before the outage lost their endorsement. Outside the storm, the median wait
+is 7,974 s against the simulator's 7,945. The outages differ, so the two tails cannot be compared.
+
+**The simulator with that longer outage** has a p99 of 2.62 h, against 3.24 h. There the first proof after the outage came 82 minutes after the center's return, and on real processes 122 minutes after it. Its passes reach 575 kB at p99
+instead of 120. I traced neither difference. Both say that an endorser's outage, not any machine, sets this fleet's tail.
+
+**Question 2: yes.** `scenarios/wan/scenario.toml` on the same machines, at speed 60 and with 20,000 entries/s per center, has a wait of 3.11 h at p50 and 3.78 h at p99. The simulator has 3.10 and 3.76 h. No entry was rejected, and no promise broken.
+
+**Question 3** is answered in the [release check](release-check.md).

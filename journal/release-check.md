@@ -1,0 +1,42 @@
+# The release check of format 4
+
+The code was frozen at 4fd47744, and then changed only for what the checks found. The last change of the product is a784fc22. All checks but those on seven machines shared one overloaded machine.
+
+| Check | Commit | Result |
+|---|---|---|
+| Reproductions of earlier faults, five of them adapted to intended changes | 64588915 | 137 of 140 hold. One needs an idle machine, and one can no longer set up its fork. In the third, `serve` was still reading 115 MB of orders, and called their center unread |
+| Long model checks | 51459b37, 4fd47744 | All 11 of the root and all 3 of the ground hold. Three of the root's ran on the later commit, which changes no voting rule |
+@ROWS@
+
+## What the seeds found
+
+A general seed costs 20 CPU seconds with endorsers, and one of the fork family 2 to 3. So nine tenths of the seeds are of that family, although the others failed 25 times as often.
+
+| Seeds | Cause | State |
+|---|---|---|
+| 16412007 and four more | A selected alternative outlasted its replacement, and ended as `not-selected` | Fixed in c50b6b19 |
+| 24412029 | A new validator kept fetching a losing branch | Fixed in 460fac48 |
+| 2412033 | A contested command read as terminal | Fixed in 38643306 |
+| 3412017, 101412424 | A forecast ignored the last vote's transfer, or a closing during its lookup | Fixed in f2cce859 and fdbd0d26 |
+| 101412278, 101415293 | The known halt after a mass wipe. The simulated operators did not apply its remedy | They do since 074f0e87; the halt is open |
+| 3412025 | [A slow uplink's forecast](bug-forecast-ignores-slow-uplink.md) | Open |
+| 24412045 | [A command that was not sent](bug-hidden-branch-command-is-not-sent.md) | Open |
+
+## The promise check on seven machines
+
+Each center had a machine of 8 cores and 10,000 entries/s, with `--time-scale 2`. An independent tester (a model) had [revised the driver](promise-check-of-format-4.md); I ran it.
+
+| Commit | Result |
+|---|---|
+| 4fd47744 | No verdict. Each draft ran into the scan's timeout of a minute, so no center was replaced before the readmission. The driver also lacked `store init` for its backup |
+| 64588915 | 57 of 63 rules hold, over 42 million root-final entries and 600 executions. The six others concern availability: three operations never left their scan, so the forked center was not replaced |
+@RUN3@
+
+**Wrong guess.** The scan for open commands repeats while it makes progress. I first bounded it by a minute. Then I counted only the progress in unread logs, and dropped the bound for operations that are not urgent,
+since I took that progress for finite. The second run refuted that, probably because the lookups at a lost center find the same entries again. Both rules now apply.
+
+## The soak
+
+At 51459b37 it broke seven rules. A gateway ran out of descriptors, which [is fixed](promise-check-of-format-4.md#findings), and the shared disk stalled for up to a minute. The ten misses that the report lists fell in that time, several at once on different satellites.
+Fifteen packets were passed on after the 250 ms that a mission gate waits for a sync, and it was killed before that sync. One flipped bit in a mirror was not yet repaired at the end.
+@SOAK@
