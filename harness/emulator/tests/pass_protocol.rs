@@ -1,5 +1,5 @@
 //! The pass protocol of `orbital-link` over the channel model. `--nocapture` prints the figures of
-//! `docs/performance.md`.
+//! `journal/earlier-measurements.md`.
 
 use orbital_config::LinkConditions;
 use orbital_contact_plan::ContactPlan;
