@@ -9,8 +9,9 @@ The code was frozen at 4fd47744, and then changed only for what the checks found
 | The gate's three long model checks | a784fc22 | Two hold, and one did not finish in time |
 | New seeds | 4fd47744 | 13 of 5,042 failed; see below |
 | Other new seeds | 60cf73cb | 1 of 5,265 failed: in 101517124 the root never resumes after a mass wipe during a committee change. It is not traced |
-| Mutants | 116 before the freeze, the others at it | 343 of 392 were caught. One survived, since a second bound masked it; it now changes that bound, and has not run again. The rest did not run, among them all 33 that need the whole binary |
+| Mutants | 116 before the freeze, the others at it | 355 of 392 were caught. `root-quorum-too-small` survived, since a second bound masked it; it now changes that bound, and has not run again. `log-has-one-mirror` survived, and is not examined. The rest did not run, among them all 33 that need the whole binary |
 | Upgrade in flight from a96668e5 | a784fc22 | Its tests pass |
+| The demo, from a fresh clone | a784fc22 | It executed its burn in 143 s. At 60cf73cb, beside the other checks, it was too slow and was stopped. The test command did not run from that clone |
 | All other tests | 4fd47744, a784fc22 | Each run had one failure among the Python tests, a different one. Both are in the README's known issues |
 
 ## What the seeds found
@@ -35,6 +36,10 @@ Each center had a machine of 8 cores and 10,000 entries/s, with `--time-scale 2`
 |---|---|
 | 4fd47744 | No verdict. Each draft ran into the scan's timeout of a minute, so no center was replaced before the readmission. The driver also lacked `store init` for its backup |
 | 64588915 | 57 of 63 rules hold, over 42 million root-final entries and 600 executions. The six others concern availability: three operations never left their scan, so the forked center was not replaced |
+| a784fc22 | Every operation took effect, and 57 of 63 rules hold, over 41 million root-final entries. One recorder did not finish. The examples of the other five concern the hacked center's log; see below |
+
+**Not explained.** In that log, 352 reads were `root-final` and one software load ran, and the checker found no anchor for them. The listed reads lie between 2,273,024, which the audit of a validator proves root-final, and that validator's
+size of 2,404,809. The final anchor names a tree that nobody holds. So either the checker cannot link those entries to it, or witnessed entries were not kept. Searches and the event stream of that log were also incomplete. The run's data is gone.
 
 **Wrong guess.** The scan for open commands repeats while it makes progress. I first bounded it by a minute. Then I counted only the progress in unread logs, and dropped the bound for operations that are not urgent,
 since I took that progress for finite. The second run refuted that, probably because the lookups at a lost center find the same entries again. Both rules now apply.
@@ -43,3 +48,5 @@ since I took that progress for finite. The second run refuted that, probably bec
 
 At 51459b37 it broke seven rules. A gateway ran out of descriptors, which [is fixed](promise-check-of-format-4.md#findings), and the shared disk stalled for up to a minute. The ten misses that the report lists fell in that time, several at once on different satellites.
 Fifteen packets were passed on after the 250 ms that a mission gate waits for a sync, and it was killed before that sync. One flipped bit in a mirror was not yet repaired at the end.
+
+At 4fd47744, with the same seed and its files in memory, all 52 rules held for the hour, over 3.6 million acknowledged entries and 2,866 executions. No run on a real disk has passed.
