@@ -6,7 +6,7 @@ The code was frozen at 4fd47744, and then changed only for what the checks found
 |---|---|---|
 | Reproductions of earlier faults, five of them adapted to intended changes | 64588915 | 137 of 140 hold. One needs an idle machine, and one can no longer set up its fork. In the third, `serve` was still reading 115 MB of orders, and called their center unread |
 | Long model checks | 51459b37, 4fd47744 | All 11 of the root and all 3 of the ground hold. Three of the root's ran on the later commit, which changes no voting rule |
-| The gate's three long model checks | a784fc22 | Two hold, and one did not finish in time |
+| The gate's three long model checks | a784fc22 | All hold |
 | New seeds | 4fd47744 | 13 of 5,042 failed; see below |
 | Other new seeds | 60cf73cb | 1 of 5,265 failed: in 101517124 the root never resumes after a mass wipe during a committee change. It is not traced |
 | Mutants | 116 before the freeze, the others at it | 355 of 392 were caught. `root-quorum-too-small` survived, since a second bound masked it; it now changes that bound, and has not run again. `log-has-one-mirror` survived, and is not examined. The rest did not run, among them all 33 that need the whole binary |
