@@ -116,7 +116,7 @@ def format_plan():
     )
 
 
-def run_deployment(directory, center_count=1, speed=600, has_planner=False, plan=None, has_wan=True, fleet_format=4):
+def run_deployment(directory, center_count=1, speed=600, has_planner=False, plan=None, has_wan=True, fleet_format=5):
     deployment = Deployment(directory)
     (deployment.directory / "plan.ionrc").write_text(plan or format_plan())
     fleet = ("--satellite-count", len(SATELLITES), "--center-count", center_count, "--finality", "witness")

@@ -103,7 +103,7 @@ impl Fleet {
 
     fn enable_format(&self) {
         self.apply_action("enable-format");
-        assert_eq!(self.run_json("governance registry")["extensions"]["format"], 4);
+        assert_eq!(self.run_json("governance registry")["extensions"]["format"], 5);
     }
 
     /// Returns every command that must have run.
@@ -123,7 +123,7 @@ impl Fleet {
         // Satellite 1 falls back once.
         for (satellite, is_current) in [(1, true), (2, true), (3, true), (1, false), (4, true), (1, true)] {
             let error = self.data.try_orbital(DRAFT).unwrap_err();
-            assert!(error.contains("needs software version 5"), "{error}");
+            assert!(error.contains("needs software version 6"), "{error}");
             let (binary, version) =
                 if is_current { (CURRENT_BINARY.into(), SOFTWARE_VERSION) } else { (get_released_binary(), 4) };
             // The test's restart stands for the flight software's, since no pass carries a development build.
@@ -159,7 +159,7 @@ pub fn write_plan(data: &ReleasedData) {
 
 #[test]
 #[ignore = "needs ORBITAL_RELEASED_BINARY"]
-fn upgrade_flying_fleet_to_format_4() {
+fn upgrade_flying_fleet_to_newest_format() {
     let fleet = Fleet { data: ReleasedData::create_empty(), has_current_clients: AtomicBool::new(false) };
     write_plan(&fleet.data);
     let packets = (0..4_000_u16).flat_map(|count| create_telecommand_packet(5, &count.to_be_bytes()).unwrap());

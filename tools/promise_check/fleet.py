@@ -290,6 +290,6 @@ def enable_format(machine: Machine) -> None:
     if not machine.has_clients(GOVERNING_CENTER):
         return
     query = ["governance", "versions", "--as=administrator", "--timeout=60s", "--json"]
-    while any((item["version"] or 0) < 5 for item in json.loads(machine.run_orbital(*query))):
+    while any((item["version"] or 0) < 6 for item in json.loads(machine.run_orbital(*query))):
         time.sleep(2)
     apply_operation(machine, "format", ["enable-format"])

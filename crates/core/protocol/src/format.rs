@@ -8,7 +8,7 @@ use crate::{derive::*, *};
 use std::fmt;
 
 /// The version of this satellite software.
-pub const SOFTWARE_VERSION: u8 = 5;
+pub const SOFTWARE_VERSION: u8 = 6;
 
 /// The set of entries, orders, operations and messages that a fleet may use.
 #[derive(
@@ -33,11 +33,12 @@ pub enum FleetFormat {
     #[default]
     V3 = 3,
     V4 = 4,
+    V5 = 5,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum FormatError {
-    #[error("format {0} is unknown, expected 3 or 4")]
+    #[error("format {0} is unknown, expected 3 to 5")]
     Unknown(u8),
     #[error(
         "{feature} needs format {required_format}, and the fleet has format {format}; see `governance draft enable-format`"
@@ -49,13 +50,14 @@ pub enum FormatError {
 
 impl FleetFormat {
     /// The format of a new fleet.
-    pub const NEWEST: Self = Self::V4;
+    pub const NEWEST: Self = Self::V5;
 
     /// Returns the first [`SOFTWARE_VERSION`] that can fly in a fleet with this format.
     pub fn get_min_software_version(self) -> u8 {
         match self {
             Self::V3 => 4,
             Self::V4 => 5,
+            Self::V5 => 6,
         }
     }
 

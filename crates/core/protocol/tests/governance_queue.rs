@@ -319,3 +319,14 @@ fn raise_format_once() {
     assert_eq!(results, [OperationResult::Applied, OperationResult::Refused, OperationResult::Refused]);
     assert_eq!(serde_json::to_value(&registry).unwrap()["extensions"]["format"], 4);
 }
+
+#[test]
+fn raise_each_earlier_format_to_newest() {
+    for format in [FleetFormat::V3, FleetFormat::V4] {
+        let fleet = TestFleet::create_stand_in(&FleetSpec { format, ..FleetSpec::new(5, 1) });
+        let drafts = vec![vec![EnableFormat { format: FleetFormat::NEWEST }]];
+        let registry = apply_operations(&fleet, &sign_drafts(&fleet, drafts)).registry;
+        assert_eq!(serde_json::to_value(&registry).unwrap()["extensions"]["format"], 5);
+    }
+    assert_eq!(FleetFormat::NEWEST.get_min_software_version(), SOFTWARE_VERSION);
+}

@@ -326,14 +326,15 @@ impl Explainer<'_> {
         if self.status.obstacles.contains(&Obstacle::CancellationPending) {
             warnings.extend(report.describe_replaced_member());
             let has_old_format = self.state.registry.get_format() < FleetFormat::V4;
-            let cause = match report.software_version.filter(|version| *version < SOFTWARE_VERSION) {
+            let min_version = FleetFormat::V4.get_min_software_version();
+            let cause = match report.software_version.filter(|version| *version < min_version) {
                 Some(version) => Some(format!("Its satellite has software version {version}")),
                 None => has_old_format.then(|| "The fleet has format 3".into()),
             };
             warnings.extend(cause.map(|cause| {
                 format!(
-                    "{cause}. Only version {SOFTWARE_VERSION} in format 4 ensures that no node which has the cancellation \
-                     delivers the command, or one that starts it, first."
+                    "{cause}. Only version {min_version} or later in format 4 or later ensures that no node which has the \
+                     cancellation delivers the command, or one that starts it, first."
                 )
             }));
         }

@@ -464,7 +464,7 @@ async fn keep_verdict_on_late_cancellation_after_its_uplink_to_a_carrier() {
 
 #[tokio::test]
 async fn say_what_only_the_new_image_adds_to_a_cancellation() {
-    for (version, expected_count) in [(4, 1), (SOFTWARE_VERSION, 0)] {
+    for (version, expected_count) in [(4, 1), (5, 0), (SOFTWARE_VERSION, 0)] {
         let fleet = MockFleet::start_fleet();
         let satellite = NodeId(3);
         let command = log_burn(&fleet, LOG, 0, &[OPERATOR, APPROVER]);

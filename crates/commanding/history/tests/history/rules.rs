@@ -195,5 +195,5 @@ fn plan_a_cancellation_with_authority_for_each_principal_that_may_cancel_alone()
             formats.push(u8::from(format));
         }
     }
-    assert_eq!(formats, [4, 4, 3, 3, 4, 4, 4, 3]);
+    assert_eq!(formats, [5, 5, 3, 3, 5, 5, 5, 3]);
 }
