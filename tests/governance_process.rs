@@ -5,6 +5,7 @@ use orbital_client::Client;
 use orbital_cluster::{Cluster, ClusterOptions, ProcessId, Supervisor, TemporaryDirectory, create_cluster};
 use orbital_config::{ClientProfile, ConfigFile};
 use orbital_contact_plan::{Contact, ContactPlan};
+use orbital_fixtures::{FillerLog, TestFleet};
 use orbital_protocol::*;
 use std::io::{BufRead, BufReader, Write};
 use std::process::Command;
@@ -17,24 +18,30 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 struct Fixture {
     supervisor: Supervisor,
     cluster: Cluster,
+    keys: TestFleet,
     _directory: TemporaryDirectory,
 }
 
 impl Fixture {
     fn new() -> Self {
+        Self::with_validator_count(4)
+    }
+
+    fn with_validator_count(validator_count: u8) -> Self {
         let pairs = (1..=4).flat_map(|number| CENTERS.map(|center| (NodeId(number), center)));
         let start = MissionTime::ZERO;
         let end = MissionTime::from_seconds(120_000);
         let contacts = (pairs.flat_map(|(satellite, center)| [(satellite, center), (center, satellite)]))
             .map(|(sender, receiver)| Contact { start, end, sender, receiver, bytes_per_s: 100_000 });
         let mut options = ClusterOptions { speed: 50.0, ..ClusterOptions::new(4, 2, ContactPlan::new(contacts), true) };
-        options.spec.validator_count = 4;
+        options.spec.validator_count = validator_count;
         options.spec.finality = orbital_protocol::FinalityMode::Endorsed;
         options.spec.add_principal("planner".into(), vec![Role::Planner]);
         let directory = TemporaryDirectory::create_directory().unwrap();
         let cluster = create_cluster(directory.get_path(), &options).unwrap();
         let supervisor = Supervisor::new(&cluster, env!("CARGO_BIN_EXE_orbital").as_ref());
-        Self { supervisor, cluster, _directory: directory }
+        let keys = TestFleet::from_genesis(options.create_fleet(), cluster.read_genesis().unwrap());
+        Self { supervisor, cluster, keys, _directory: directory }
     }
 
     fn start_processes(&mut self, is_selected: impl Fn(ProcessId) -> bool) {
@@ -239,6 +246,34 @@ fn readmit_more_wiped_satellites_than_the_quorum_can_spare() {
     fixture.submit_operation(&format!("draft-{draft_count}"), "--as operator-1").unwrap();
     let registry = fixture.wait_for_sequence(2);
     assert_eq!(registry.get_operation_record(1).unwrap().result, OperationResult::Applied);
+}
+
+#[test]
+fn adopt_a_witnessed_anchor_that_only_one_validator_holds() {
+    let mut fixture = Fixture::with_validator_count(7);
+    fixture.start_processes(|id| !is_satellite(id));
+    fixture.wipe_process(ProcessId::Satellite(NodeId(1)));
+    let mut log = FillerLog::default();
+    (0..50).for_each(|_| {
+        _ = log.append_leaf(TestFleet::create_leaf(MissionTime::ZERO, Entry::OperatorAction { bytes: vec![1] }))
+    });
+    let log_id = LogId { center: CENTERS[1], epoch: 0 };
+    let anchor = fixture.keys.witness_log(&fixture.keys.genesis.create_snapshot(), &log, log_id).get_anchor(log_id);
+    let gateway = ProcessId::Gateway(CENTERS[1]);
+    let holder = *fixture.list_processes(|id| id.get_center() == Some(CENTERS[1]) && id != gateway).last().unwrap();
+    fixture.supervisor.kill_process(holder);
+    let data_directory = fixture.cluster.get_data_directory(holder);
+    orbital_validator::write_stored_state(&data_directory, log_id, fixture.keys.genesis.create_snapshot(), None)
+        .unwrap();
+    orbital_validator::write_witnessed_anchor(&data_directory, &anchor.unwrap()).unwrap();
+    fixture.start_processes(|id| id == holder);
+
+    let mut draft_count = 0;
+    wait_until("a draft adopts the anchor", || {
+        draft_count += 1;
+        let draft = fixture.draft_action(&format!("draft-{draft_count}"), "readmit-satellites");
+        draft.is_ok_and(|text| text.contains("adopt-locks") && text.contains("\"size\": 50"))
+    });
 }
 
 #[test]

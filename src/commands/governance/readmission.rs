@@ -1,4 +1,4 @@
-//! Drafts a readmission from the reports of the gateways.
+//! Drafts a readmission from the reports of the gateways and the witnessed anchors of the validators.
 
 use crate::commands::client_session::ClientSession;
 use anyhow::{Context, ensure};
@@ -19,7 +19,26 @@ async fn fetch_reports(session: &ClientSession, skipped_centers: &[NodeId]) -> a
             format!("gateway {center} gave no report, and may know a higher certified block; if it is lost for good, add --skip-center {center}")
         })?);
     }
+    if let Some(report) = reports.first_mut().filter(|_| registry.committee.has_witness_votes()) {
+        report.witnessed_anchors.extend(fetch_witnessed_anchors(session, &registry).await?);
+    }
     Ok(reports)
+}
+
+/// A gateway that has lost its disk does not get these back from the validators, mirrors or clients that hold them.
+async fn fetch_witnessed_anchors(session: &ClientSession, registry: &Registry) -> anyhow::Result<Vec<RootAnchor>> {
+    let read_centers = session.client.refresh_head_from_all().await?;
+    ensure!(
+        !read_centers.is_empty(),
+        "no center has a quorum of validators that answer, so the witnessed anchors that the base must keep are unknown"
+    );
+    for center in registry.list_active_centers().filter(|center| !read_centers.contains(center)) {
+        eprintln!(
+            "warning: no quorum of the validators of center {center} has answered; an entry whose certificate only they hold can be lost, so draft again if they can be started"
+        );
+    }
+    let session = session.client.get_session();
+    Ok(session.get_head().state.chain.logs.keys().filter_map(|&log| session.get_newest_anchor(log)).collect())
 }
 
 pub async fn draft_readmission(
@@ -40,16 +59,13 @@ pub async fn draft_readmission(
         has_witness_votes || !overrides_locks,
         "without witness votes no checkpoint lock can refuse the base; draft without --override-locks"
     );
-    if overrides_locks && plan.base != plan.certified {
-        eprintln!(
-            "warning: a log that has forked, or that blocks {} to {} close, may lose root-final entries of a rival block, and commands under them may have run",
-            plan.certified.height + 1,
-            plan.base.height
-        );
-        plan.overrides_locks = true;
-    }
+    plan.overrides_locks = overrides_locks;
     eprintln!("The final head is at height {}.", head.head.header.height);
     describe_plan(&plan, &registry).iter().for_each(|line| eprintln!("{line}"));
+    ensure!(
+        overrides_locks || plan.endangered_checkpoints.is_empty(),
+        "no reported block keeps every witnessed entry; wait for a pass of every intact satellite and draft again, or accept that with --override-locks"
+    );
     Ok(plan.create_actions())
 }
 
@@ -76,6 +92,20 @@ fn describe_plan(plan: &ReadmissionPlan, registry: &Registry) -> Vec<String> {
             "warning: if {quorum_size} of the other {other_count} satellites vote, these rejoin without a readmission; if more have lost their disks, wait until their requests arrive"
         ));
     }
+    if plan.overrides_locks {
+        lines.push(format!(
+            "warning: a log that has forked, or that the blocks up to {} close, may lose root-final entries of a rival block whose certificate no ground node holds, and commands under them may have run",
+            plan.base.height
+        ));
+    } else if plan.is_base_refused {
+        lines.push(format!(
+            "warning: known locks on a rival block refuse block {}, so this draft will not resume the root; draft again with --override-locks",
+            plan.base.height
+        ));
+    }
+    lines.extend(plan.endangered_checkpoints.iter().map(|Checkpoint { log, size, .. }| {
+        format!("warning: the first {size} entries of {log} are root-final, but the base can orphan some of them")
+    }));
     lines.extend(plan.conflicting_blocks.iter().map(|block| {
         format!(
             "warning: block {} of view {} can be final too, but is not in the chain of the base",

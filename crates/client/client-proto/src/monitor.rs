@@ -2,7 +2,7 @@
 
 use crate::channel::{Channel, expect_response};
 use crate::machine::Scheduler;
-use crate::query::{Agreement, Query};
+use crate::query::{Agreement, Query, count_voters};
 use crate::session::ValidatorSlot;
 use crate::trust::LogAudit;
 use crate::{Client, ClientError};
@@ -84,6 +84,31 @@ impl Client {
     pub async fn refresh_head_from(&self, center: NodeId) -> Result<(), ClientError> {
         let query = create_head_query(center);
         self.query_validators(query, |channel| async move { self.fetch_head(&channel).await }).await.map(drop)
+    }
+
+    /// Takes the root head and the witnessed anchors of every validator of every center, since a single one may hold the
+    /// last copy. Returns the centers of which a quorum has answered.
+    pub async fn refresh_head_from_all(&self) -> Result<Vec<NodeId>, ClientError> {
+        let fetch_from = |slot| {
+            self.limit_time(self.get_timeouts().request, async move {
+                let channel = self.get_channel(slot).await?;
+                self.fetch_head(&channel).await.map(|()| channel.key)
+            })
+        };
+        let results = join_all(self.get_session().0.validators.values().flatten().map(fetch_from)).await;
+        let mut keys = Vec::new();
+        for result in results.into_iter().flatten() {
+            match result {
+                Ok(key) => keys.push(key),
+                Err(error @ ClientError::ConflictingHeads { .. }) => return Err(error),
+                Err(_) => {}
+            }
+        }
+        let head = self.get_session().get_head();
+        let centers = head.state.registry.centers.iter().filter(|(_, center)| {
+            center.epochs.iter().any(|voters| count_voters(voters, keys.iter()) >= voters.get_quorum_size())
+        });
+        Ok(centers.map(|(id, _)| *id).collect())
     }
 
     /// Returns the verified revocations that an honest validator of `center` holds and that are not root-final yet.

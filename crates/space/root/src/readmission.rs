@@ -57,6 +57,10 @@ pub struct ReadmissionPlan {
     pub confirmed_logs: Vec<LogId>,
     /// The reported blocks that can be final too, but are neither `base` nor its ancestors.
     pub conflicting_blocks: Vec<BlockId>,
+    /// The reported root-final checkpoints that no child of `base` can keep. `base` is then `certified`.
+    pub endangered_checkpoints: Vec<Checkpoint>,
+    /// Known locks refuse every child of `base`, so the root resumes only with `overrides_locks`.
+    pub is_base_refused: bool,
     /// The readmitted satellites are a quorum, so they can have finalized blocks that no other node has seen.
     pub is_quorum_wiped: bool,
     /// A checkpoint lock that no child of `base` can satisfy takes `base` for certified. Every block of the chain stays,
@@ -65,12 +69,12 @@ pub struct ReadmissionPlan {
 }
 
 impl ReadmissionPlan {
-    /// Returns the readmission at `certified` and, if `base` is higher, a second one that names only `base`, which
-    /// `overrides_locks` repeats. The locks to adopt follow.
+    /// Returns the readmission at `certified` and, if `base` is higher, a second one that names only `base`.
+    /// `overrides_locks` states the second one twice. The locks to adopt follow.
     pub fn create_actions(&self) -> Vec<GovernanceAction> {
         let Self { base, certified, view, requests, locked_anchors, confirmed_logs, .. } = self.clone();
         let mut readmissions = vec![Readmission { base: certified, view, requests, endorsement: None }];
-        if base != certified {
+        if base != certified || self.overrides_locks {
             readmissions.push(Readmission { base, view, requests: Vec::new(), endorsement: None });
             if self.overrides_locks {
                 readmissions.extend_from_within(1..);
@@ -135,15 +139,17 @@ pub fn plan_readmission(
     let later_view = View { term: view.term.saturating_add(1), rank: 0 };
     let check =
         tree.get_parent(&certified.hash).map(|certified| LockCheck { tree: &tree, view: later_view, certified });
-    let keeps_witnessed_anchors = |block: &BlockId| {
-        check.zip(tree.get_parent(&block.hash)).is_some_and(|(check, block)| {
-            let mut locks = witnessed_locks.iter().filter(|lock| lock.is_larger_than(check.certified.state));
-            locks.all(|lock| check.allows_parent(lock, block))
-        })
+    let list_endangered_checkpoints = |block: &BlockId| {
+        let (check, block) = check.zip(tree.get_parent(&block.hash))?;
+        let locks = witnessed_locks.iter().filter(|lock| lock.is_larger_than(check.certified.state));
+        let anchors =
+            locks.filter(|lock| !check.allows_parent(lock, block)).filter_map(CheckpointLock::get_certificate);
+        Some(Vec::from_iter(anchors.map(|anchor| anchor.statement.checkpoint)))
     };
+    let keeps_witnessed_anchors =
+        |block: &BlockId| list_endangered_checkpoints(block).is_some_and(|checkpoints| checkpoints.is_empty());
     let intact_votes = merge_intact_votes(context, committee, &requests, reports);
-    // Each branch can be final, and nothing shows which. The choice prefers one on which the root can resume.
-    let get_preference = |block: &BlockId| {
+    let count_refusals = |block: &BlockId| {
         let voted_blocks = intact_votes.values().filter_map(|voted| tree.get_parent(&voted.hash));
         let is_refusing = |voted: &Parent<'_>| {
             check.zip(tree.get_parent(&block.hash)).is_some_and(|(check, block)| {
@@ -151,7 +157,11 @@ pub fn plan_readmission(
                 locks.any(|lock| check.is_binding(&lock) && !check.allows_parent(&lock, block))
             })
         };
-        let refusal_count = voted_blocks.filter(is_refusing).count();
+        voted_blocks.filter(is_refusing).count()
+    };
+    // Each branch can be final, and nothing shows which. The choice prefers one on which the root can resume.
+    let get_preference = |block: &BlockId| {
+        let refusal_count = count_refusals(block);
         (refusal_count <= committee.get_fault_count(), block.view, Reverse(refusal_count), *block)
     };
     let descendants = candidates.iter().copied().filter(|block| tree.is_ancestor(&certified, block));
@@ -167,7 +177,17 @@ pub fn plan_readmission(
     }
     let confirmed_logs = (tree.get_parent(&certified.hash))
         .map_or(Vec::new(), |certified| list_confirmed_logs(context, &head.state, certified, &locked_anchors, reports));
+    // The readmitted satellites take the base for certified, but no claims can follow a committee change.
+    let is_refused_by_adopted_lock =
+        tree.get_parent(&base.hash).filter(Parent::changes_committee).is_some_and(|base| {
+            let mut checkpoints = locked_anchors.iter().map(|anchor| anchor.statement.checkpoint);
+            checkpoints.any(|Checkpoint { log, size, .. }| {
+                base.state.get_active_validators(log).is_some() && size > base.state.get_log_size(log)
+            })
+        });
     Ok(ReadmissionPlan {
+        endangered_checkpoints: list_endangered_checkpoints(&base).unwrap_or_default(),
+        is_base_refused: is_refused_by_adopted_lock || count_refusals(&base) > committee.get_fault_count(),
         base,
         certified,
         view,

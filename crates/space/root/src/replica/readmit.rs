@@ -128,12 +128,15 @@ impl Replica {
 
     /// Returns the lowest block of the tip's chain that an adopted lock forbids. The readmission's base counts as final.
     pub(super) fn find_block_refused_by_adopted_lock(&self) -> Option<BlockId> {
-        // No claims can follow a committee change.
-        let is_overridden = self.find_overriding_base_of_tip().is_some_and(|base| base.changes_committee());
-        if !self.vote_state.is_readmitted || is_overridden {
+        // No claims can follow a committee change. The override outlasts a prepare certificate of its base.
+        let overriding_base = self.find_due_override().filter(|base| self.tree.is_on_tip_chain(base));
+        let overriding_base = overriding_base.and_then(|base| self.tree.get_parent(&base.hash));
+        if !self.vote_state.is_readmitted || overriding_base.is_some_and(|base| base.changes_committee()) {
             return None;
         }
-        let is_base_kept = self.tree.is_on_tip_chain(&self.get_view_base());
+        // A later draft can name a block of the current view, which the locks must still judge.
+        let base = self.get_view_base();
+        let is_base_kept = base.view < self.view && self.tree.is_on_tip_chain(&base);
         let check = if is_base_kept { self.create_base_check() } else { self.create_tip_check() };
         let binding_locks = self.adopted_locks.iter().filter(|lock| check.may_be_binding(lock));
         binding_locks.filter_map(|lock| check.find_refused_block(lock)).min()
@@ -154,11 +157,16 @@ impl Replica {
 
     /// Returns the base of the view if the newest readmission names it and overrides the locks that refuse it.
     pub(super) fn find_overriding_base(&self) -> Option<Parent<'_>> {
-        let newest = self.list_readmitting_operations().last()?;
         let base = self.get_view_parent();
+        (self.find_due_override() == Some(base.id) && self.find_readmitted_base() == Some(base.id)).then_some(base)
+    }
+
+    /// Returns the base of the newest readmission, if that overrides locks and its view has ended.
+    fn find_due_override(&self) -> Option<BlockId> {
+        let newest = self.list_readmitting_operations().last().filter(|operation| operation.overrides_locks())?;
         // The locks that it adopts bind only after its view.
         let is_due = newest.list_readmissions().all(|readmission| readmission.view < self.view);
-        (newest.overrides_locks() && is_due && self.find_readmitted_base() == Some(base.id)).then_some(base)
+        newest.list_readmissions().last().filter(|_| is_due).map(|readmission| readmission.base)
     }
 
     pub(super) fn find_overriding_base_of_tip(&self) -> Option<Parent<'_>> {

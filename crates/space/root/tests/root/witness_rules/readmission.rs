@@ -208,6 +208,54 @@ fn override_an_adopted_lock_for_a_base_that_changes_the_committee() {
     assert!(accepts_chain(&replica, &[&child]));
 }
 
+/// Returns a readmitted satellite in view 2 whose adopted lock refuses every child of its base, a committee change.
+fn start_with_refused_committee_change() -> (Replica, ReadmissionPlan, TestBlock) {
+    let certified = build_anchor(&FORGE.get_genesis_block(), 1, "a");
+    let base = build_item(&certified, 1, create_committee_change());
+    let report = report_blocks(Phase::Prepare, &[&certified, &base]);
+    assert!(!start_readmitted(std::slice::from_ref(&report)).1.is_base_refused);
+    let (mut replica, plan) =
+        start_readmitted(&[RecoveryReport { locked_anchors: vec![certify_branch("aa")], ..report }]);
+    assert!(plan.is_base_refused);
+    deliver(&mut replica, FORGE.certify_view(2, QUORUM));
+    (replica, plan, base)
+}
+
+#[test]
+fn keep_overriding_an_adopted_lock_once_the_base_is_certified() {
+    for is_certified_before_draft in [false, true] {
+        let (mut replica, plan, change) = start_with_refused_committee_change();
+        let base = FORGE.build_block(&change, 2, Vec::new());
+        deliver_blocks(&mut replica, &[&base]);
+        let certified = if is_certified_before_draft { base.get_id() } else { plan.certified };
+        let plan = ReadmissionPlan { base: base.get_id(), certified, view: create_view(2), ..override_locks(&plan) };
+        deliver_draft(&mut replica, 1, &plan);
+        deliver_certificate(&mut replica, Phase::Prepare, &base);
+        let child = FORGE.build_block(&base, 3, Vec::new());
+        assert!(accepts_chain(&replica, &[&child]), "is_certified_before_draft {is_certified_before_draft}");
+    }
+}
+
+#[test]
+fn override_no_adopted_lock_by_a_plain_draft_that_names_the_refused_block() {
+    let (mut replica, plan, change) = start_with_refused_committee_change();
+    let refused = FORGE.build_block(&change, 2, Vec::new());
+    deliver_blocks(&mut replica, &[&refused]);
+    deliver_draft(&mut replica, 1, &ReadmissionPlan { base: refused.get_id(), view: create_view(2), ..plan });
+    assert!(!has_voted(&replica, Phase::Prepare, &refused));
+}
+
+#[test]
+fn name_a_witnessed_checkpoint_that_the_certified_block_orphans() {
+    let genesis = FORGE.get_genesis_block();
+    let witnessed_anchors = report_blocks(Phase::Witness, &[&build_anchor(&genesis, 2, "a")]).witnessed_anchors;
+    for (certified, expected_count) in [(FORGE.build_child(&genesis, 1, 1), 0), (build_closing(&genesis, 1), 1)] {
+        let report = report_blocks(Phase::Prepare, &[&certified]);
+        let (_, plan) = start_readmitted(&[RecoveryReport { witnessed_anchors: witnessed_anchors.clone(), ..report }]);
+        assert_eq!(plan.endangered_checkpoints, vec![compute_checkpoint(LOG, "a"); expected_count]);
+    }
+}
+
 /// The lost disks can have finalized `longer` or witnessed `shorter`. See `journal/bug-readmission-halts-root.md`.
 #[test]
 #[should_panic(expected = "a checkpoint that can be root-final is orphaned")]
