@@ -98,28 +98,23 @@ impl MissionClock {
 /// Measures mission time with the monotonic clock, which no step of the system clock affects.
 #[derive(Clone, Copy, Debug)]
 pub struct UptimeClock {
-    clock: MissionClock,
-    start_unix_time: Duration,
+    speed: f64,
+    start_time: MissionTime,
     start_host_uptime: Duration,
 }
 
 impl UptimeClock {
     pub fn start(clock: MissionClock) -> Self {
-        Self { clock, start_unix_time: get_unix_time(), start_host_uptime: get_host_uptime() }
+        Self { speed: clock.get_speed(), start_time: clock.get_time(), start_host_uptime: get_host_uptime() }
     }
 
     pub fn get_start_time(&self) -> MissionTime {
-        self.get_time_after(Duration::ZERO)
+        self.start_time
     }
 
-    /// Like mission time, it does not advance before the mission starts.
+    /// Unlike mission time, it also advances before the mission starts.
     pub fn get_uptime_ms(&self) -> u64 {
-        self.get_time_after(get_host_uptime().saturating_sub(self.start_host_uptime))
-            .get_ms_since(self.get_start_time())
-    }
-
-    fn get_time_after(&self, wall_duration: Duration) -> MissionTime {
-        MissionTime(self.clock.get_elapsed_ms(self.start_unix_time + wall_duration).max(0.0) as u64)
+        (get_host_uptime().saturating_sub(self.start_host_uptime).as_secs_f64() * 1e3 * self.speed) as u64
     }
 }
 
@@ -155,6 +150,14 @@ mod tests {
         assert_eq!(clock.get_time(), MissionTime(0));
         assert!(clock.get_wall_delay(MissionTime(0)) > Duration::from_secs(3_000));
         assert!(clock.get_wall_delay(MissionTime(u64::MAX)) <= Duration::from_secs(365 * 86_400));
+    }
+
+    #[test]
+    fn advance_uptime_while_the_clock_is_before_origin() {
+        let clock = MissionClock::new(ClockConfig::start_after(Duration::from_secs(3_600), 600.0), 0);
+        let uptime = UptimeClock::start(clock);
+        std::thread::sleep(Duration::from_millis(10));
+        assert!(uptime.get_uptime_ms() >= 6_000, "uptime_ms {}", uptime.get_uptime_ms());
     }
 
     #[test]

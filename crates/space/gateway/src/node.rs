@@ -103,6 +103,7 @@ impl RadioNode for GatewayNode {
     }
 
     fn handle_datagram(&mut self, now: MissionTime, peer: NodeId, datagram: &[u8]) {
+        let now = self.relay.get_clock().convert_reading(now);
         self.relay.get_radio_mut().handle_datagram(now, peer, datagram);
         self.feed.schedule_scan(now);
     }
@@ -119,12 +120,14 @@ impl RadioNode for GatewayNode {
             self.sequencer.get_deadline(),
             self.accounting.outbox.get_deadline(),
         ];
-        Some(deadlines.into_iter().flatten().fold(self.relay.get_deadline(), MissionTime::min))
+        let deadline = deadlines.into_iter().flatten().fold(self.relay.get_deadline(), MissionTime::min);
+        Some(self.relay.get_clock().convert_deadline(deadline))
     }
 }
 
 impl GatewayMachine for GatewayNode {
     fn poll_effects(&mut self, now: MissionTime) -> GatewayEffects {
+        let now = self.relay.get_clock().convert_reading(now);
         self.relay.get_courier_mut().set_exhausted_shares(self.accounting.outbox.get_exhausted_shares());
         self.relay.process_input(now);
         if self.confirmations.is_complete(&self.relay.get_root_state().registry, self.get_center()) {
@@ -162,6 +165,7 @@ impl GatewayMachine for GatewayNode {
     }
 
     fn open_wan_session(&mut self, now: MissionTime, peer: NodeId) {
+        let now = self.relay.get_clock().convert_reading(now);
         self.relay.open_session(now, peer, SessionKind::Wan);
         self.sequencer.set_peer_connected(peer, true);
     }
@@ -172,6 +176,7 @@ impl GatewayMachine for GatewayNode {
     }
 
     fn handle_wan_message(&mut self, now: MissionTime, peer: NodeId, message: WanMessage) {
+        let now = self.relay.get_clock().convert_reading(now);
         match message {
             WanMessage::Relay(message) => self.relay.handle_message(now, peer, message, true),
             WanMessage::Sequencer(message) => self.sequencer.handle_message(peer, message),
@@ -189,6 +194,7 @@ impl GatewayMachine for GatewayNode {
     }
 
     fn handle_validator_message(&mut self, now: MissionTime, log: LogId, validator: ValidatorId, message: ToGateway) {
+        let now = self.relay.get_clock().convert_reading(now);
         match message {
             ToGateway::Anchor(anchor) => self.submit_item(now, Item::Anchor(anchor.into())),
             ToGateway::Evidence(evidence) => self.submit_item(now, Item::Evidence((*evidence).into())),
@@ -233,6 +239,7 @@ impl GatewayMachine for GatewayNode {
     }
 
     fn upload_blob(&mut self, now: MissionTime, uploader: PrincipalId, bytes: &[u8]) -> Result<BlobId, UploadError> {
+        let now = self.relay.get_clock().convert_reading(now);
         self.relay.get_courier_mut().upload_blob(now, uploader, bytes)
     }
 
@@ -242,6 +249,7 @@ impl GatewayMachine for GatewayNode {
         uploader: Option<PrincipalId>,
         orders: &[gateway::OrderSummary],
     ) -> Option<gateway::ExcessOrder> {
+        let now = self.relay.get_clock().convert_reading(now);
         let registry = &self.relay.get_root_state().registry;
         let targets = std::collections::BTreeSet::from_iter(orders.iter().map(|order| order.satellite));
         let list_open = |target| self.announcements.list_open_orders(now, self.relay.get_courier(), registry, target);

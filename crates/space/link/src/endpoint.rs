@@ -33,7 +33,9 @@ pub enum Event {
     ///
     /// If `is_fresh`, the peer transmitted it after it heard this node in this pass, so it is not a replay. Without
     /// a return path that cannot be shown, and the message may be a recording from before a restart of either node.
-    Message { peer: NodeId, bytes: Vec<u8>, is_fresh: bool },
+    /// A fresh message has waited in queues, stalls and retransmissions for at most `max_delay_ms`, the age of the
+    /// stream that its frame acknowledges.
+    Message { peer: NodeId, bytes: Vec<u8>, is_fresh: bool, max_delay_ms: u64 },
 }
 
 /// A frame for the modem.
@@ -54,7 +56,7 @@ pub struct Endpoint {
     active_peers: BTreeSet<NodeId>,
     events: VecDeque<Event>,
     last_time: MissionTime,
-    /// The sum of all backward steps and stops of the caller's clock. Internal time is the caller's plus this value.
+    /// The sum of all backward steps of the caller's clock. Internal time is the caller's plus this value.
     clock_correction_ms: u64,
     min_silence_ms: u64,
 }
@@ -172,11 +174,6 @@ impl Endpoint {
     /// Lists each peer to which a two-way session has sent data.
     pub fn list_frame_losses(&self) -> impl Iterator<Item = (NodeId, FrameLoss)> {
         self.peers.iter().map(|(peer, link)| (*peer, link.frame_loss)).filter(|(_, loss)| loss.sent_count > 0)
-    }
-
-    /// Advances the pacer and the timers by `stopped_ms`, for which the caller's clock has stood still.
-    pub fn add_stopped_time(&mut self, stopped_ms: u64) {
-        self.clock_correction_ms = self.clock_correction_ms.saturating_add(stopped_ms);
     }
 
     fn update_active_peers(&mut self, peer: NodeId) {

@@ -54,6 +54,8 @@ struct Transmitter {
     first_timeout_time: MissionTime,
     /// When the last frame that needs an answer left.
     probe_timer_start: Option<MissionTime>,
+    /// When the first frame of this stream was created.
+    start_time: Option<MissionTime>,
 }
 
 pub(crate) struct PeerLink {
@@ -82,6 +84,7 @@ impl Transmitter {
             timeout_count: 0,
             first_timeout_time: MissionTime::ZERO,
             probe_timer_start: None,
+            start_time: None,
         }
     }
 
@@ -190,7 +193,14 @@ impl PeerLink {
                 header.requests_acknowledgement || (has_counter_gap && receiver.has_missing_segments());
         }
         let is_fresh = is_fresh && self.get_mode() == Some(Mode::TwoWay);
-        events.extend(messages.into_iter().map(|bytes| Event::Message { peer: self.id, bytes, is_fresh }));
+        let start_time = self.transmitter.as_ref().and_then(|transmitter| transmitter.start_time);
+        let max_delay_ms = start_time.map_or(0, |start_time| now.get_ms_since(start_time));
+        events.extend(messages.into_iter().map(|bytes| Event::Message {
+            peer: self.id,
+            bytes,
+            is_fresh,
+            max_delay_ms,
+        }));
         Ok(())
     }
 
@@ -273,6 +283,7 @@ impl PeerLink {
         let sender_key = is_announcement_due.then_some(own_key);
         let datagram = outbound.encrypt_frame(frame_numbers, sender_key, &header, payload);
 
+        transmitter.start_time.get_or_insert(now);
         let send_time = transmitter.pacer.record_frame(now, datagram.len());
         if header.requests_acknowledgement {
             transmitter.sender.record_request(send_time);
@@ -293,7 +304,7 @@ impl PeerLink {
     /// Delivers the messages behind segments that will not arrive any more.
     fn flush_receiver(&mut self, events: &mut VecDeque<Event>) {
         let messages = self.receiver.iter_mut().flat_map(Receiver::flush_messages);
-        events.extend(messages.map(|bytes| Event::Message { peer: self.id, bytes, is_fresh: false }));
+        events.extend(messages.map(|bytes| Event::Message { peer: self.id, bytes, is_fresh: false, max_delay_ms: 0 }));
     }
 
     fn get_mode(&self) -> Option<Mode> {

@@ -15,18 +15,27 @@ struct SentBriefing {
     version: Option<BriefingVersion>,
 }
 
+pub struct ReceivedBriefing {
+    pub briefing: Briefing,
+    /// This field and the next are those of [`orbital_link::Event::Message`].
+    pub is_fresh: bool,
+    pub max_delay_ms: u64,
+}
+
 #[derive(Default)]
 pub struct Briefings {
     /// The kind of each open pass, and its last briefing.
     passes: BTreeMap<NodeId, (SessionKind, Option<SentBriefing>)>,
-    /// Each peer's newest briefing that has not been taken, and whether it is fresh.
-    received: BTreeMap<NodeId, (Briefing, bool)>,
+    /// Each peer's newest briefing that has not been taken.
+    received: BTreeMap<NodeId, ReceivedBriefing>,
     clock_offsets_ms: BTreeMap<NodeId, i64>,
+    /// Peers get the clock's reading, and not the time of the [`crate::RunningClock`].
+    pub(crate) is_clock_stopped: bool,
 }
 
 impl Briefings {
-    /// Returns each peer's newest briefing since the last call, and whether it is fresh.
-    pub fn take_received(&mut self) -> BTreeMap<NodeId, (Briefing, bool)> {
+    /// Returns each peer's newest briefing since the last call.
+    pub fn take_received(&mut self) -> BTreeMap<NodeId, ReceivedBriefing> {
         std::mem::take(&mut self.received)
     }
 
@@ -61,9 +70,13 @@ impl Briefings {
             return None;
         }
         *last_briefing = Some(SentBriefing { time: now, version });
-        Some(match courier.create_briefing(now, peer, head_position) {
-            (briefing, Some(barrier)) => PassMessage::GuardedBriefing(briefing, barrier),
-            (briefing, None) => PassMessage::Briefing(briefing),
+        let (mut briefing, barrier) = courier.create_briefing(now, peer, head_position);
+        if self.is_clock_stopped {
+            briefing.time = MissionTime::ZERO;
+        }
+        Some(match barrier {
+            Some(barrier) => PassMessage::GuardedBriefing(briefing, barrier),
+            None => PassMessage::Briefing(briefing),
         })
     }
 
@@ -72,6 +85,11 @@ impl Briefings {
             let offset_ms = briefing.time.0.checked_signed_diff(now.0).unwrap_or(i64::MAX);
             self.clock_offsets_ms.insert(peer, offset_ms);
         }
-        self.received.insert(peer, (briefing, is_fresh));
+        self.received.insert(peer, ReceivedBriefing { briefing, is_fresh, max_delay_ms: 0 });
+    }
+
+    /// Applies to the newest briefing of `peer`.
+    pub(crate) fn set_max_delay(&mut self, peer: NodeId, max_delay_ms: u64) {
+        self.received.entry(peer).and_modify(|received| received.max_delay_ms = max_delay_ms);
     }
 }

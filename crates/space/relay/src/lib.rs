@@ -20,10 +20,11 @@ mod pruned_anchors;
 mod radio;
 mod record;
 mod relay;
+mod running_clock;
 mod traffic;
 mod versions;
 
-pub use briefings::Briefings;
+pub use briefings::{Briefings, ReceivedBriefing};
 pub use message::{MESSAGE_FORMAT_VERSION, PassMessage};
 pub use node::{NodeEvent, NodeSetup, RadioNode};
 pub use orbital_link::Transmit;
@@ -32,3 +33,4 @@ pub use plans::{PlanMessage, Plans};
 pub use radio::Radio;
 pub use record::{RecordName, RecordValue, Records, UnreadableRecord, Write, apply_writes};
 pub use relay::Relay;
+pub use running_clock::RunningClock;

@@ -1,6 +1,6 @@
 //! A link endpoint whose keys follow the registry.
 
-use crate::{NodeSetup, catch_up_links::CatchUpLinks, versions::VersionMonitor};
+use crate::{NodeSetup, RunningClock, catch_up_links::CatchUpLinks, versions::VersionMonitor};
 use orbital_link::modem::Carrier;
 use orbital_link::{EncryptedFrame, Endpoint, Event, FRAME_FORMAT_VERSION, FrameError, LinkSecret, Transmit};
 use orbital_protocol::gateway::{LinkLayer, VersionMismatch};
@@ -21,7 +21,7 @@ pub struct Radio {
     peer_keys: BTreeMap<NodeId, Vec<X25519PublicKey>>,
     /// Absent unless a [`crate::Relay`] polls them.
     catch_up_links: Option<CatchUpLinks>,
-    uptime_ms: u64,
+    pub(crate) clock: RunningClock,
     pub(crate) versions: VersionMonitor,
 }
 
@@ -63,7 +63,7 @@ impl Radio {
             past_satellite_keys: BTreeMap::new(),
             peer_keys: BTreeMap::new(),
             catch_up_links: None,
-            uptime_ms: 0,
+            clock: RunningClock::default(),
             versions: VersionMonitor::default(),
         }
     }
@@ -100,6 +100,9 @@ impl Radio {
     }
 
     pub fn handle_carrier(&mut self, peer: NodeId, bytes_per_s: Option<u32>) {
+        if bytes_per_s.is_some() {
+            self.clock.record_carrier();
+        }
         self.update_peer_key(peer);
         self.endpoint.handle_carrier(peer, bytes_per_s);
         if let Some(links) = &mut self.catch_up_links {
@@ -108,6 +111,9 @@ impl Radio {
     }
 
     pub fn handle_carriers(&mut self, carriers: &[Carrier]) {
+        if !carriers.is_empty() {
+            self.clock.record_carrier();
+        }
         carriers.iter().for_each(|carrier| self.update_peer_key(carrier.peer));
         self.endpoint.handle_carriers(carriers);
         if let Some(links) = &mut self.catch_up_links {
@@ -120,7 +126,7 @@ impl Radio {
             self.update_peer_key(peer);
         }
         let layer = LinkLayer::Frame;
-        match self.dispatch_datagram(now, peer, datagram) {
+        match self.dispatch_datagram(self.clock.convert_reading(now), peer, datagram) {
             Ok(()) => self.versions.record_match(peer, layer),
             Err(FrameError::UnsupportedVersion(version)) if !self.list_peer_keys(peer).is_empty() => {
                 let expected_version = FRAME_FORMAT_VERSION;
@@ -134,13 +140,9 @@ impl Radio {
         self.endpoint.handle_timeout(now);
     }
 
-    /// Reports the mission time since the start by a monotonic clock. A clock that was reset to before the mission's start
-    /// always reads zero, which would otherwise stop the transmitter.
+    /// Reports the mission time since the start by a monotonic clock. See [`RunningClock`].
     pub fn handle_uptime(&mut self, now: MissionTime, uptime_ms: u64) {
-        let elapsed_ms = uptime_ms.saturating_sub(std::mem::replace(&mut self.uptime_ms, uptime_ms));
-        if now == MissionTime::ZERO {
-            self.endpoint.add_stopped_time(elapsed_ms);
-        }
+        self.clock.handle_uptime(now, uptime_ms);
     }
 
     pub fn restart_sessions(&mut self) {

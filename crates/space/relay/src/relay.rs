@@ -5,7 +5,7 @@ use crate::pruned_anchors::PrunedAnchors;
 use crate::traffic::Traffic;
 use crate::{
     Briefings, MESSAGE_FORMAT_VERSION, NodeEvent, NodeSetup, PassMessage, Plans, Radio, RecordName, Records,
-    StoredState, Transmit, Write,
+    RunningClock, StoredState, Transmit, Write,
 };
 use orbital_command::courier::{self, Barrier, Briefing, Courier, CourierConfig, CourierStateV1, SharedHeads, Urgency};
 use orbital_command::{BlobRecord, StoredBlobs};
@@ -162,6 +162,11 @@ impl Relay {
         &mut self.radio
     }
 
+    /// Every `now` and every deadline of the relay must pass through it.
+    pub fn get_clock(&self) -> &RunningClock {
+        &self.radio.clock
+    }
+
     pub fn get_replica(&self) -> &Replica {
         &self.protocols.replica
     }
@@ -282,6 +287,7 @@ impl Relay {
 
     /// Runs the timers that are due and handles what the radio has received.
     pub fn process_input(&mut self, now: MissionTime) {
+        self.protocols.briefings.is_clock_stopped = self.radio.clock.is_stopped();
         self.radio.handle_timeout(now);
         while let Some(event) = self.radio.poll_event() {
             match event {
@@ -292,7 +298,9 @@ impl Relay {
                     self.open_session(now, peer, courier::SessionKind::OneWayPass);
                 }
                 Event::SessionClosed { peer } => self.close_session(peer),
-                Event::Message { peer, bytes, is_fresh } => self.handle_encoded_message(now, peer, &bytes, is_fresh),
+                Event::Message { peer, bytes, is_fresh, max_delay_ms } => {
+                    self.handle_encoded_message(now, peer, &bytes, is_fresh, max_delay_ms);
+                }
             }
         }
         for bytes in self.radio.take_unauthenticated_messages(now) {
@@ -445,13 +453,24 @@ impl Relay {
         self.protocols.briefings.handle_briefing(now, peer, briefing, is_fresh);
     }
 
-    fn handle_encoded_message(&mut self, now: MissionTime, peer: NodeId, bytes: &[u8], is_fresh: bool) {
+    fn handle_encoded_message(
+        &mut self,
+        now: MissionTime,
+        peer: NodeId,
+        bytes: &[u8],
+        is_fresh: bool,
+        max_delay_ms: u64,
+    ) {
         let layer = LinkLayer::Message;
         let expected_version = MESSAGE_FORMAT_VERSION;
         match (PassMessage::decode_message(bytes), bytes.first()) {
             (Ok(message), _) => {
                 self.radio.versions.record_match(peer, layer);
+                let is_briefing = matches!(message, PassMessage::Briefing(_) | PassMessage::GuardedBriefing(..));
                 self.handle_message(now, peer, message, is_fresh);
+                if is_briefing {
+                    self.protocols.briefings.set_max_delay(peer, max_delay_ms);
+                }
             }
             (Err(_), Some(&version)) if version != expected_version => {
                 self.radio.versions.record_mismatch(VersionMismatch { peer, layer, version, expected_version });

@@ -6,7 +6,8 @@ use orbital_command::courier::{self, Source};
 use orbital_command::{ExecutionRequest, ExecutionResult, Gate, GateConfig, GateInputs, GateWrite};
 use orbital_protocol::*;
 use orbital_relay::{
-    NodeEvent, NodeSetup, Radio, RadioNode, Records, Relay, StoredState, Transmit, UnreadableRecord, Write,
+    NodeEvent, NodeSetup, Radio, RadioNode, ReceivedBriefing, Records, Relay, StoredState, Transmit, UnreadableRecord,
+    Write,
 };
 use orbital_root::VotingStatus;
 use std::collections::BTreeMap;
@@ -141,10 +142,11 @@ impl SatelliteNode {
 
     fn update_gate_clock(&mut self, now: MissionTime) {
         self.gate.handle_time(now, self.uptime_ms.unwrap_or(now.get_ms_since(self.start_time)));
-        for (peer, (briefing, is_fresh)) in self.relay.get_briefings_mut().take_received() {
+        for (peer, received) in self.relay.get_briefings_mut().take_received() {
+            let ReceivedBriefing { briefing, is_fresh, max_delay_ms } = received;
             // A retired satellite keeps its links, but its key may have leaked.
             if self.relay.get_root_state().registry.get_node_keys(peer).is_some() {
-                self.gate.handle_briefing(peer, briefing, is_fresh);
+                self.gate.handle_briefing(peer, briefing, is_fresh, max_delay_ms);
             }
         }
     }
@@ -258,7 +260,7 @@ impl RadioNode for SatelliteNode {
     }
 
     fn get_deadline(&self) -> Option<MissionTime> {
-        Some(self.relay.get_deadline().min(self.gate.get_deadline()))
+        Some(self.relay.get_clock().convert_deadline(self.relay.get_deadline()).min(self.gate.get_deadline()))
     }
 }
 
@@ -291,14 +293,15 @@ impl SatelliteMachine for SatelliteNode {
         (registry.get_satellite_keys(satellite) == Some(voting_keys)).then_some(voting_keys.ed25519)
     }
 
-    fn poll_effects(&mut self, now: MissionTime) -> SatelliteEffects {
-        self.relay.get_radio_mut().handle_uptime(now, self.uptime_ms.unwrap_or(0));
+    fn poll_effects(&mut self, reading: MissionTime) -> SatelliteEffects {
+        self.relay.get_radio_mut().handle_uptime(reading, self.uptime_ms.unwrap_or(0));
+        let now = self.relay.get_clock().convert_reading(reading);
         self.relay.process_input(now);
-        self.update_gate_clock(now);
+        self.update_gate_clock(reading);
         let has_chain = self.relay.get_courier().has_chain_tip();
         self.gate.set_unmarked_rejoin(has_chain && self.relay.get_replica().has_unmarked_rejoin());
         self.adopt_returned_outcomes();
-        let request = self.run_gate(now);
+        let request = self.run_gate(reading);
         let outcomes = self.gate.take_outcomes();
         self.reporter.report_outcomes(now, self.gate.get_time(), &mut self.relay, &outcomes, request.is_some());
         let transmits = self.relay.poll_transmits(now);

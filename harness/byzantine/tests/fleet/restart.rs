@@ -220,6 +220,35 @@ fn execute_burn_on_time_while_clock_is_one_year_ahead() {
 }
 
 #[test]
+fn execute_on_time_after_a_stall_has_delayed_the_only_briefing() {
+    let is_kept = |contact: &orbital_contact_plan::Contact| {
+        let nodes = [contact.sender, contact.receiver];
+        !nodes.contains(&TARGET) || nodes.contains(&CENTERS[1])
+    };
+    for datagram_count in 1..=3 {
+        let mut fleet = VirtualFleet::start_with(create_plan(12, is_kept), |_| {});
+        let order = create_timed_burn(&mut fleet, BETWEEN_PASSES_MS, None);
+        submit_until_accepted(&mut fleet, &order);
+        run_to_time(&mut fleet, BETWEEN_PASSES_MS - 8 * MINUTE_MS);
+        fleet.run_with_stall(TARGET, datagram_count, 6 * MINUTE_MS);
+        run_to_time(&mut fleet, BETWEEN_PASSES_MS + MINUTE_MS);
+        assert_eq!(list_execution_times(&fleet), [BETWEEN_PASSES_MS], "datagram_count {datagram_count}");
+    }
+}
+
+/// The votes of these burns exceed the budget of one pass.
+#[test]
+fn keep_voting_while_clocks_are_before_mission_start() {
+    let is_kept = |contact: &orbital_contact_plan::Contact| [contact.sender, contact.receiver].contains(&CENTERS[0]);
+    let mut fleet = VirtualFleet::start_with(create_plan(400, is_kept), |_| {});
+    [1, 2].into_iter().for_each(|number| fleet.set_clock_offset(NodeId(number), -YEAR_MS));
+    for _ in 0..80 {
+        let burn = fleet.submit_burn(TARGET);
+        fleet.wait_for_outcome(TARGET, burn, Executed);
+    }
+}
+
+#[test]
 fn keep_unsent_outcome_and_show_offset_while_clock_is_wrong() {
     for (offset_ms, is_restarted) in [(YEAR_MS, false), (YEAR_MS, true), (-8 * HOUR_MS as i64, true)] {
         let mut fleet = VirtualFleet::start();

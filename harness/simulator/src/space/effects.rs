@@ -116,11 +116,11 @@ impl Space {
         }
         let deadline = host.get_radio().and_then(|radio| radio.get_deadline());
         let deadline = deadline.map(|deadline| context.convert_local_time(id.node, deadline));
-        // A clock before the mission's start stands still, and the timers of links and of the gate do not.
+        // A clock before the mission's start stands still, and the timers of a node do not.
         let is_clock_stopped = context.get_local_time(id.node).0 == 0;
+        let is_honest = host.is_honest();
         let uptime_deadline = match host.get_radio() {
-            Some(node) if is_clock_stopped && id.node.is_satellite() => node.get_deadline(),
-            Some(node) if is_clock_stopped => node.get_radio_mut().get_deadline(),
+            Some(node) if is_clock_stopped && is_honest => node.get_deadline(),
             _ => None,
         };
         let deadline = deadline.into_iter().chain(uptime_deadline.map(|delay| context.now.add_ms(delay.0))).min();

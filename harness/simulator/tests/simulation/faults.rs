@@ -107,7 +107,7 @@ fn uplink_while_gateway_clocks_are_before_mission_start() {
     assert_eq!(list_statuses(&run_without_violation(&scenario)), [CommandStatus::Accepted]);
 }
 
-/// Such a clock stands at zero, so no timer of the gateway expires.
+/// Such a clock stands at zero.
 #[test]
 fn uplink_from_gateway_that_starts_with_an_empty_disk_and_a_clock_before_mission_start() {
     let fault = create_fault(FaultKind::ClockSkew { nodes: CENTERS.into(), offset_s: -1e7 }, 0.1, None);

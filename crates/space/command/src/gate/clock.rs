@@ -45,6 +45,8 @@ pub struct GateClock {
     may_have_frozen: bool,
     margin_ms: u64,
     reports: BTreeMap<NodeId, ClockReport>,
+    /// Each peer's last fresh report, if it was taken for delayed.
+    delayed_reports: BTreeMap<NodeId, ClockReport>,
     /// The last result of [`Self::compute_peer_boot_time_ms`], so that no dispute ends merely because reports expire.
     peer_boot_time_ms: Option<i128>,
     /// The latest boot time that this clock and the peers have ever shown together.
@@ -67,6 +69,7 @@ impl GateClock {
             may_have_frozen: false,
             margin_ms: LINK_DELAY_MS + (PROCESSING_DELAY_WALL_MS * clock_speed) as u64,
             reports: BTreeMap::new(),
+            delayed_reports: BTreeMap::new(),
             peer_boot_time_ms: None,
             max_shared_boot_time: MissionTime::ZERO,
             resume_uptime_ms: 0,
@@ -111,6 +114,27 @@ impl GateClock {
         }
         self.update_peer_time();
         self.handle_reading(self.reading, self.uptime_ms);
+    }
+
+    /// Returns whether a delay of up to `max_delay_ms` explains why a fresh report is behind the peer's previous one, or
+    /// behind this clock if there is none. Such a report is only a lower bound, until a later one repeats its offset.
+    pub fn detect_delay(&mut self, peer: NodeId, time: MissionTime, max_delay_ms: u64) -> bool {
+        let boot_time_ms = self.compute_boot_time_ms(time);
+        let previous = self.reports.get(&peer).filter(|report| report.is_fresh);
+        let delay_ms = previous.map_or(self.boot_time_ms, |report| report.boot_time_ms) - boot_time_ms;
+        let is_repeated = self.delayed_reports.remove(&peer).is_some_and(|delayed| {
+            let is_created_later = i128::from(self.uptime_ms.saturating_sub(delayed.uptime_ms)) > delay_ms;
+            is_created_later && self.is_within_margin(delayed.boot_time_ms, boot_time_ms)
+        });
+        let own_times_ms = [self.boot_time_ms, self.compute_boot_time_ms(self.reading)];
+        let is_delayed = (i128::from(self.margin_ms) + 1..=i128::from(self.margin_ms) + i128::from(max_delay_ms))
+            .contains(&delay_ms)
+            && !is_repeated
+            && !own_times_ms.into_iter().any(|own_ms| self.is_within_margin(own_ms, boot_time_ms));
+        if is_delayed {
+            self.delayed_reports.insert(peer, ClockReport { boot_time_ms, uptime_ms: self.uptime_ms, is_fresh: false });
+        }
+        is_delayed
     }
 
     pub fn record_pause(&mut self) {

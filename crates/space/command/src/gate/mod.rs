@@ -229,10 +229,11 @@ impl Gate {
         }
     }
 
-    /// `is_fresh`: the message cannot be a recording from before this boot.
-    pub fn handle_briefing(&mut self, peer: NodeId, mut briefing: Briefing, is_fresh: bool) {
+    /// `is_fresh`: the message cannot be a recording from before this boot. It is then at most `max_delay_ms` old.
+    pub fn handle_briefing(&mut self, peer: NodeId, mut briefing: Briefing, is_fresh: bool, max_delay_ms: u64) {
         tracing::debug!(satellite = %self.config.satellite, now = %self.get_time(), %peer, ?briefing, is_fresh);
-        self.clock.handle_report(peer, briefing.time, is_fresh);
+        let is_delayed = is_fresh && self.clock.detect_delay(peer, briefing.time, max_delay_ms);
+        self.clock.handle_report(peer, briefing.time, is_fresh && !is_delayed);
         if is_fresh || briefing.time >= self.clock.get_latest_boot_time() {
             // Any head that the peer has had since the boot shows the revocations that it knew of during the outage.
             if let Some((previous, _)) = self.briefings.get(&peer)

@@ -13,6 +13,28 @@ fn declare_recovery_commands(satellite: &mut TestSatellite) {
 }
 
 #[test]
+fn take_a_briefing_for_delayed_only_within_its_bound_and_until_its_offset_repeats() {
+    let offset_ms = 120_000;
+    for (max_delay_ms, briefing_count, is_on_time) in [(offset_ms, 1, true), (100_000, 1, false), (offset_ms, 2, false)]
+    {
+        let mut satellite = TestSatellite::new();
+        let timed = satellite.uplink_order(&create_timed_burn(1, from_hours(3), None));
+        satellite.open_ground_pass();
+        for index in 0..briefing_count {
+            satellite.run_gate_until(from_minutes(120 + 15 * index));
+            let briefing = Briefing { time: MissionTime(satellite.now.0 - offset_ms), ..satellite.create_briefing() };
+            satellite.gate.handle_briefing(GATEWAY, briefing, true, max_delay_ms);
+        }
+        satellite.run_gate_until(from_hours(3));
+        assert_eq!(
+            satellite.executed == [timed],
+            is_on_time,
+            "max_delay_ms {max_delay_ms}, briefing_count {briefing_count}"
+        );
+    }
+}
+
+#[test]
 fn execute_on_time_through_step_of_clock() {
     for offset_ms in [YEAR_MS, HOUR_MS, -HOUR_MS] {
         let mut satellite = TestSatellite::new();

@@ -140,7 +140,7 @@ impl TestSatellite {
 
     pub fn receive_briefing(&mut self, peer: NodeId, briefing: Briefing, is_fresh: bool) {
         self.update_clock();
-        self.gate.handle_briefing(peer, briefing, is_fresh);
+        self.gate.handle_briefing(peer, briefing, is_fresh, 0);
         self.run_gate_at(self.now);
     }
 

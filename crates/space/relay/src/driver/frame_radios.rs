@@ -1,14 +1,16 @@
 //! A node's radios that exchange bare CCSDS transfer frames, one per UDP packet.
 
-use orbital_config::{FrameConfig, MissionClock};
+use orbital_config::{FrameConfig, MissionClock, UptimeClock};
 use orbital_frames::{FrameLink, LOCK_TIMEOUT_MS};
 use orbital_link::compute_stall_ms;
 use orbital_link::modem::{Carrier, FromModem};
 use orbital_protocol::{MissionTime, NodeId};
 use std::net::{SocketAddr, UdpSocket};
+use std::time::Duration;
 
 pub(super) struct FrameRadios {
-    clock: MissionClock,
+    /// The links measure only intervals, so no fault of the system clock affects them.
+    uptime: UptimeClock,
     radios: Vec<FrameRadio>,
 }
 
@@ -32,12 +34,13 @@ impl FrameRadios {
             let link = FrameLink::new(node, config.parameters.clone(), timeout_ms)?;
             Ok(FrameRadio { address, link, rejected_count: 0 })
         };
-        Ok(Self { clock, radios: addresses.into_iter().map(create_radio).collect::<Result<_, String>>()? })
+        let radios = addresses.into_iter().map(create_radio).collect::<Result<_, String>>()?;
+        Ok(Self { uptime: UptimeClock::start(clock), radios })
     }
 
     /// Returns `None` if `sender` is no radio, or if the frame brings neither a datagram nor a carrier.
     pub fn handle_frame(&mut self, sender: SocketAddr, frame: &[u8]) -> Option<Vec<FromModem>> {
-        let now = self.clock.get_time();
+        let now = self.get_uptime();
         let radio = self.find_radio(sender)?;
         let carrier_count = radio.link.list_carriers().count();
         let datagrams = match radio.link.handle_frame(now, frame) {
@@ -57,14 +60,16 @@ impl FrameRadios {
     }
 
     pub fn send_datagram(&mut self, socket: &UdpSocket, radio_index: usize, peer: NodeId, datagram: &[u8]) {
-        self.radios[radio_index].link.send_datagram(self.clock.get_time(), peer, datagram);
+        let now = self.get_uptime();
+        self.radios[radio_index].link.send_datagram(now, peer, datagram);
         self.send_due_frames(socket);
     }
 
     /// A failure is a lost frame, which the pass protocol repairs.
     pub fn send_due_frames(&mut self, socket: &UdpSocket) {
+        let now = self.get_uptime();
         for FrameRadio { address, link, .. } in &mut self.radios {
-            for frame in link.poll_frames(self.clock.get_time()) {
+            for frame in link.poll_frames(now) {
                 if let Err(error) = socket.send_to(&frame, *address) {
                     tracing::debug!(%address, %error, "cannot send a transfer frame");
                 }
@@ -72,8 +77,14 @@ impl FrameRadios {
         }
     }
 
-    pub fn get_deadline(&self) -> Option<MissionTime> {
-        self.radios.iter().filter_map(|radio| radio.link.get_deadline()).min()
+    /// Returns the mission time until a frame is due or a carrier ends.
+    pub fn get_delay(&self) -> Option<Duration> {
+        let deadline = self.radios.iter().filter_map(|radio| radio.link.get_deadline()).min()?;
+        Some(Duration::from_millis(deadline.get_ms_since(self.get_uptime())))
+    }
+
+    fn get_uptime(&self) -> MissionTime {
+        MissionTime(self.uptime.get_uptime_ms())
     }
 
     /// Returns each carrier with the index of its radio.

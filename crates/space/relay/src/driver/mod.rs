@@ -101,12 +101,13 @@ impl<Input: From<FromModem> + Send + 'static> Host<Input> {
 
     /// Waits until `deadline` or the first input, and returns everything that is queued.
     pub fn wait_for_inputs(&self, deadline: Option<MissionTime>) -> Vec<Input> {
-        let deadline = deadline.into_iter().chain(self.modems.get_deadline()).min();
         let timeout = deadline.map_or(MAX_WAIT, |deadline| {
             // A clock before the mission's start reads zero, so `deadline` then counts from now.
             let delay_from_zero = self.clock.convert_to_wall_duration(Duration::from_millis(deadline.0));
             self.clock.get_wall_delay(deadline).min(delay_from_zero.clamp(MIN_WAIT_BEFORE_MISSION, MAX_WAIT))
         });
+        let timeout =
+            self.modems.get_delay().map_or(timeout, |delay| timeout.min(self.clock.convert_to_wall_duration(delay)));
         let first_input = self.inputs.recv_timeout(timeout).ok();
         let mut inputs = Vec::from_iter(first_input.into_iter().chain(self.inputs.try_iter().take(INPUT_QUEUE_LENGTH)));
         inputs.extend(self.modems.poll_frame_radios().map(Input::from));

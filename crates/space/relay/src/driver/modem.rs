@@ -5,7 +5,7 @@ use crate::Transmit;
 use crossbeam_channel::Sender;
 use orbital_config::{FrameConfig, MissionClock, RadioConfig};
 use orbital_link::modem::{Carrier, FromModem, MAX_PACKET_SIZE, ModemPacket, ToModem};
-use orbital_protocol::{MissionTime, NodeId};
+use orbital_protocol::NodeId;
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
@@ -105,9 +105,9 @@ impl Modems {
         Some(FromModem::Status { carriers: carriers.update_routes(Instant::now()) })
     }
 
-    /// Returns when to call [`Self::poll_frame_radios`] next.
-    pub fn get_deadline(&self) -> Option<MissionTime> {
-        self.shared.lock_carriers().frame_radios.as_ref()?.get_deadline()
+    /// Returns the mission time until the next call of [`Self::poll_frame_radios`] is due.
+    pub fn get_delay(&self) -> Option<Duration> {
+        self.shared.lock_carriers().frame_radios.as_ref()?.get_delay()
     }
 }
 
@@ -180,6 +180,7 @@ fn resolve_address(listen: SocketAddr, modem: SocketAddr) -> io::Result<SocketAd
 #[cfg(test)]
 mod tests {
     use super::*;
+    use orbital_protocol::MissionTime;
 
     fn create_clock() -> MissionClock {
         MissionClock::new(orbital_config::ClockConfig::start_after(Duration::ZERO, 1.0), 0)

@@ -336,7 +336,12 @@ impl World {
         let Some(gate) = &mut self.gate else { return };
         let commands = CommandList::Cancelled(cancelled);
         let is_fresh = peer != Peer::Recording;
-        gate.handle_briefing(node, Briefing { time, head_position: (0, 0), commands, open_commands: vec![] }, is_fresh);
+        gate.handle_briefing(
+            node,
+            Briefing { time, head_position: (0, 0), commands, open_commands: vec![] },
+            is_fresh,
+            0,
+        );
         self.has_live_peer |= is_fresh;
         self.history.record_briefing(peer, offset_ms);
     }
