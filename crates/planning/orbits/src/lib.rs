@@ -14,6 +14,7 @@ mod frames;
 mod intervals;
 mod json;
 mod oem;
+mod oem_conflicts;
 mod omm;
 mod predictor;
 mod satellite;

@@ -1,12 +1,14 @@
 //! Orbit ephemeris messages in KVN and XML, as in CCSDS 502.0-B-3, and the interpolation of their states.
 
 use crate::frames::{Frame, TimeSystem};
+use crate::oem_conflicts::{check_designators, check_overlaps};
 use crate::omm::{Fields, Message, split_kvn_line, split_xml};
 use crate::satellite::{Orbit, Satellite, group_by_satellite};
 use crate::station::EARTH_RADIUS_KM;
 use glam::DVec3;
 use jiff::Timestamp;
 use orbital_contact_plan::NodeNames;
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 const STATE_KEYWORDS: [&str; 7] = ["EPOCH", "X", "Y", "Z", "X_DOT", "Y_DOT", "Z_DOT"];
@@ -25,10 +27,39 @@ const MIN_STEP_RATIO: f64 = 0.25;
 pub struct Segment {
     /// `OBJECT_NAME` and `OBJECT_ID`.
     names: Vec<String>,
+    pub(crate) header: Header,
     frame: Frame,
     pub validity: Range<Timestamp>,
     /// At least two, in ascending order of time.
     states: Vec<State>,
+}
+
+/// Identifies one of the OEMs of a file.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct Header {
+    /// From 1.
+    pub number: usize,
+    /// `CREATION_DATE`, if it is present and readable.
+    pub created_at: Option<Timestamp>,
+    /// The start of its first segment for the satellite.
+    pub start: Timestamp,
+}
+
+impl Header {
+    /// Of overlapping OEMs, the one with the greatest rank applies.
+    pub fn get_rank(&self) -> (Option<Timestamp>, Timestamp) {
+        (self.created_at, self.start)
+    }
+
+    fn start_message(&mut self) {
+        *self = Self { number: self.number + 1, ..Self::default() };
+    }
+
+    fn read_field(&mut self, keyword: &str, value: &str) {
+        if keyword == "CREATION_DATE" {
+            self.created_at = TimeSystem::parse_name("UTC").and_then(|utc| utc.parse_time(value.trim())).ok();
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -41,6 +72,7 @@ struct State {
 /// A segment as the file has it. Only those of selected objects are converted.
 #[derive(Default)]
 pub(crate) struct SegmentText {
+    header: Header,
     metadata: Fields,
     /// The location of each state for messages, and its values in the order of [`STATE_KEYWORDS`].
     states: Vec<(String, Vec<String>)>,
@@ -53,7 +85,9 @@ pub(crate) fn parse_messages(text: &str) -> Result<Option<Vec<SegmentText>>, Str
         return Ok(None);
     }
     let segments = if text.trim_start().starts_with('<') {
-        split_xml(text.trim_start(), "segment")?.into_iter().map(split_xml_segment).collect()
+        let mut header = Header::default();
+        let segments = split_xml(text.trim_start(), "segment")?.into_iter();
+        segments.map(|fields| split_xml_segment(fields, &mut header)).collect()
     } else {
         split_kvn(text)?
     };
@@ -70,20 +104,24 @@ fn split_kvn(text: &str) -> Result<Vec<SegmentText>, String> {
     }
     let mut segments: Vec<SegmentText> = Vec::new();
     let mut section = Section::Header;
+    let mut header = Header::default();
     let text = text.replace("\r\n", "\n");
     for (line, number) in text.split(['\n', '\r']).map(|line| line.trim_start_matches('\u{feff}').trim()).zip(1..) {
         match (section, line, split_kvn_line(line), segments.last_mut()) {
             _ if line.is_empty() || line.starts_with("COMMENT") => {}
             (Section::Header | Section::States, "META_START", ..) => {
-                segments.push(SegmentText::default());
+                segments.push(SegmentText { header, ..SegmentText::default() });
                 section = Section::Metadata;
             }
             (Section::Metadata, "META_STOP", ..) | (Section::Covariance, "COVARIANCE_STOP", ..) => {
                 section = Section::States
             }
             (Section::States, "COVARIANCE_START", ..) => section = Section::Covariance,
-            (Section::States, _, Some(("CCSDS_OEM_VERS", _)), _) => section = Section::Header,
-            (Section::Header, _, Some(_), _) => {}
+            (Section::Header | Section::States, _, Some(("CCSDS_OEM_VERS", _)), _) => {
+                header.start_message();
+                section = Section::Header;
+            }
+            (Section::Header, _, Some((keyword, value)), _) => header.read_field(keyword, value),
             (Section::Covariance, ..) if line != "META_START" => {}
             (Section::Metadata, _, Some((keyword, value)), Some(segment)) => {
                 segment.metadata.push((keyword.to_owned(), value.to_owned()));
@@ -97,8 +135,13 @@ fn split_kvn(text: &str) -> Result<Vec<SegmentText>, String> {
     Ok(segments)
 }
 
-fn split_xml_segment(fields: Fields) -> SegmentText {
-    let mut segment = SegmentText::default();
+/// The `fields` of a message's first segment include those of its header.
+fn split_xml_segment(fields: Fields, header: &mut Header) -> SegmentText {
+    if fields.iter().any(|(keyword, _)| ["CREATION_DATE", "ORIGINATOR"].contains(&keyword.as_str())) {
+        header.start_message();
+        fields.iter().for_each(|(keyword, value)| header.read_field(keyword, value));
+    }
+    let mut segment = SegmentText { header: *header, ..SegmentText::default() };
     for group in fields.chunk_by(|_, next| next.0 != "EPOCH") {
         if group[0].0 != "EPOCH" {
             segment.metadata = group.to_vec();
@@ -115,6 +158,7 @@ fn split_xml_segment(fields: Fields) -> SegmentText {
 }
 
 pub(crate) fn number_satellites(segments: Vec<SegmentText>, names: &NodeNames) -> Result<Vec<Satellite>, String> {
+    check_designators(segments.iter().map(SegmentText::list_names), names)?;
     let numbered = Vec::from_iter(segments.into_iter().zip(1..));
     let mut satellites: Vec<Satellite> = Vec::new();
     for (node, texts) in group_by_satellite(numbered, names, |(text, _)| text.list_names())? {
@@ -123,15 +167,22 @@ pub(crate) fn number_satellites(segments: Vec<SegmentText>, names: &NodeNames) -
             segments.extend(text.convert_states().map_err(|reason| format!("OEM segment {number}: {reason}"))?);
         }
         segments.sort_by_key(|segment| segment.validity.start);
+        let mut starts = BTreeMap::new();
+        for Segment { header, validity, .. } in &mut segments {
+            header.start = *starts.entry(header.number).or_insert(validity.start);
+        }
         let names = segments[0].names.clone();
-        if segments.iter().any(|segment| !segment.names.iter().any(|name| names.contains(name))) {
+        let is_known = |name: &String| names.iter().any(|known| known.eq_ignore_ascii_case(name));
+        if segments.iter().any(|segment| !segment.names.iter().any(is_known)) {
             return Err(format!("satellite {node} matches different objects; give each its own name"));
         }
-        if let Some(other) = satellites.iter().find(|other| other.names.first() == names.first()) {
+        if let Some(other) = satellites.iter().find(|other| other.names[0].eq_ignore_ascii_case(&names[0])) {
             return Err(format!(
                 "the OBJECT_NAME of {other} has several values of OBJECT_ID; select each object once with --names"
             ));
         }
+        check_overlaps(&segments)
+            .map_err(|reason| format!("satellite {node} ({}): {reason}", names[0].escape_debug()))?;
         satellites.push(Satellite { node, names, orbit: Orbit::Ephemeris(segments) });
     }
     Ok(satellites)
@@ -169,6 +220,7 @@ impl SegmentText {
         let end = find_time("USEABLE_STOP_TIME")?.unwrap_or(Timestamp::MAX);
         let create_segment = |states: &[State]| Segment {
             names: names.clone(),
+            header: self.header,
             frame,
             validity: states[0].time.max(start)..states[states.len() - 1].time.min(end),
             states: states.to_vec(),

@@ -23,7 +23,7 @@ pub struct Satellite {
 pub enum Orbit {
     /// Each set applies from its epoch, and the first one also before.
     Elements(Vec<ElementSet>),
-    /// Where segments overlap, the one that starts last applies.
+    /// Where segments overlap, that of the newest OEM applies, and of those the one that starts last.
     Ephemeris(Vec<Segment>),
 }
 
@@ -41,7 +41,7 @@ pub(crate) fn find_satellite(names: &NodeNames, keys: &[String]) -> Result<Optio
     Ok(node.filter(|node| node.is_satellite()))
 }
 
-/// If `names` has satellites, selects the items with a key in it. Otherwise numbers the distinct lists of keys from 1.
+/// If `names` has satellites, selects the items with a key in it. Otherwise numbers the lists of keys that differ in more than case, from 1.
 pub(crate) fn group_by_satellite<T>(
     items: Vec<T>,
     names: &NodeNames,
@@ -53,7 +53,8 @@ pub(crate) fn group_by_satellite<T>(
     for item in items {
         let node = if named_nodes.is_empty() {
             let next_number = numbers.len() + 1;
-            let number = *numbers.entry(list_keys(&item)).or_insert(next_number);
+            let keys = Vec::from_iter(list_keys(&item).iter().map(|key| key.to_ascii_uppercase()));
+            let number = *numbers.entry(keys).or_insert(next_number);
             if number > MAX_SATELLITE_COUNT {
                 return Err(format!(
                     "the file has more than {MAX_SATELLITE_COUNT} satellites; select some with --names"
@@ -94,7 +95,12 @@ impl Orbit {
         let mut parts: Vec<(usize, Range<Timestamp>)> = Vec::new();
         for pair in bounds.windows(2) {
             let started = &validities[..validities.partition_point(|validity| validity.start <= pair[0])];
-            let Some(index) = started.iter().rposition(|validity| pair[0] < validity.end) else { continue };
+            let mut indexes = (0..started.len()).filter(|index| pair[0] < started[*index].end);
+            let index = match self {
+                Self::Elements(_) => indexes.next_back(),
+                Self::Ephemeris(segments) => indexes.max_by_key(|index| segments[*index].header.get_rank()),
+            };
+            let Some(index) = index else { continue };
             match parts.last_mut() {
                 Some((last_index, part)) if *last_index == index => part.end = pair[1],
                 _ => parts.push((index, pair[0]..pair[1])),

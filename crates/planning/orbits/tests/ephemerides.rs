@@ -130,3 +130,51 @@ fn name_cause_of_unusable_ephemeris() {
         assert!(message.contains(expected), "{expected}: {message}");
     }
 }
+
+/// Returns the states of an orbit that is `lead_s` ahead.
+fn list_shifted_states(lead_s: i64) -> Vec<String> {
+    list_states("EME2000", -1000 * lead_s)
+}
+
+fn add_creation_date(message: &str, date: &str) -> String {
+    message.replace("ORIGINATOR", &format!("CREATION_DATE = {date}\nORIGINATOR"))
+}
+
+#[test]
+fn prefer_newest_message_to_later_segment_of_older_one() {
+    let states = list_states("EME2000", 0);
+    let maneuver = format_message(&list_shifted_states(60)[10..]);
+    let older = format_message(&states[..11]) + &maneuver[maneuver.find("META_START").unwrap()..];
+    let newer = format_message(&states[4..]);
+    let dated = [add_creation_date(&older, "2027-02-27T00:00:00"), add_creation_date(&newer, "2027-059T00:00:00Z")];
+    assert_passes_of_tle(&format!("{}{}", dated[0], dated[1]));
+    assert_passes_of_tle(&format!("{}{}", dated[1], dated[0]));
+    assert_passes_of_tle(&format!("{older}{newer}"));
+    for ambiguous in [format!("{}{newer}", dated[0]), older + &format_message(&states)] {
+        let error = create_predictor(&ambiguous, "").err().unwrap();
+        assert!(error.contains("no CREATION_DATE tells which is newer"), "{error}");
+    }
+}
+
+#[test]
+fn refuse_two_orbits_under_one_name() {
+    let first = add_creation_date(&format_message(&list_states("EME2000", 0)), "2027-02-27T00:00:00");
+    let second = add_creation_date(&format_message(&list_shifted_states(900)), "2027-02-27T00:00:01");
+    let error = create_predictor(&(first + &second), "").err().unwrap();
+    assert!(error.contains("may describe two objects"), "{error}");
+}
+
+#[test]
+fn give_one_designator_one_satellite() {
+    let message = format_message(&list_states("EME2000", 0));
+    assert_passes_of_tle(&(message.clone() + &message.replace("DOVE", "Dove")));
+    let renamed = message.clone() + &message.replace("DOVE", "DOVE-1");
+    for names in ["", "1,DOVE"] {
+        let error = create_predictor(&renamed, names).err().unwrap();
+        assert!(error.contains("the OBJECT_ID 2027-001A has the names"), "{error}");
+    }
+    for names in ["1,2027-001A", "1,DOVE\n2,DOVE-1"] {
+        create_predictor(&renamed, names).unwrap();
+    }
+    create_predictor(&renamed.replace("2027-001A", "0000-000A"), "").unwrap();
+}
