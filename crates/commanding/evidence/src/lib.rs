@@ -3,6 +3,7 @@
 
 mod export;
 mod report;
+mod signer_certificate;
 mod timestamps;
 mod token;
 mod verification;

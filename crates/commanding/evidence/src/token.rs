@@ -1,13 +1,14 @@
 //! RFC 3161 requests and tokens, over SHA-256 digests.
 
-use anyhow::{Context, anyhow, bail, ensure};
+use crate::signer_certificate::SignerCertificate;
+use anyhow::{Context, bail, ensure};
 use aws_lc_rs::digest;
 use der::asn1::{AnyRef, ObjectIdentifier};
 use der::{Decode, Encode, Reader, SliceReader, Tag, TagNumber, Tagged};
 use jiff::{SignedDuration, Timestamp};
-use orbital_protocol::{Hash, escape_text};
-use rustls_pki_types::{CertificateDer, UnixTime, pem::PemObject};
-use webpki::{ALL_VERIFICATION_ALGS, EndEntityCert, KeyUsage, anchor_from_trusted_cert};
+use orbital_protocol::Hash;
+use rustls_pki_types::{CertificateDer, pem::PemObject};
+use webpki::anchor_from_trusted_cert;
 
 const SIGNED_DATA: ObjectIdentifier = ObjectIdentifier::new_unwrap("1.2.840.113549.1.7.2");
 const TST_INFO: ObjectIdentifier = ObjectIdentifier::new_unwrap("1.2.840.113549.1.9.16.1.4");
@@ -18,8 +19,6 @@ const SIGNING_CERTIFICATE_V2: ObjectIdentifier = ObjectIdentifier::new_unwrap("1
 const SHA256: ObjectIdentifier = ObjectIdentifier::new_unwrap("2.16.840.1.101.3.4.2.1");
 const SHA384: ObjectIdentifier = ObjectIdentifier::new_unwrap("2.16.840.1.101.3.4.2.2");
 const SHA512: ObjectIdentifier = ObjectIdentifier::new_unwrap("2.16.840.1.101.3.4.2.3");
-/// id-kp-timeStamping, 1.3.6.1.5.5.7.3.8, which section 2.3 requires.
-const TIME_STAMPING: &[u8] = &[0x2b, 6, 1, 5, 5, 7, 3, 8];
 const FIRST_FIELD: Tag = Tag::ContextSpecific { constructed: true, number: TagNumber(0) };
 
 /// The certificates to which an authority's own must lead.
@@ -98,7 +97,7 @@ pub struct Token<'a> {
     signer_info: AnyRef<'a>,
 }
 
-fn list_children(value: AnyRef<'_>, expected_tag: Tag) -> anyhow::Result<Vec<AnyRef<'_>>> {
+pub(crate) fn list_children(value: AnyRef<'_>, expected_tag: Tag) -> anyhow::Result<Vec<AnyRef<'_>>> {
     let mut reader = SliceReader::new(get_value(value, expected_tag)?)?;
     std::iter::from_fn(|| (!reader.is_finished()).then(|| Ok(reader.decode()?))).collect()
 }
@@ -108,7 +107,7 @@ fn get_value(value: AnyRef<'_>, expected_tag: Tag) -> anyhow::Result<&[u8]> {
     Ok(value.value())
 }
 
-fn get_first_child(value: AnyRef<'_>, expected_tag: Tag) -> anyhow::Result<AnyRef<'_>> {
+pub(crate) fn get_first_child(value: AnyRef<'_>, expected_tag: Tag) -> anyhow::Result<AnyRef<'_>> {
     list_children(value, expected_tag)?.first().copied().with_context(|| format!("a {expected_tag} is empty"))
 }
 
@@ -119,7 +118,7 @@ fn get_content(value: AnyRef<'_>, expected_type: ObjectIdentifier) -> anyhow::Re
     get_first_child(content, FIRST_FIELD)
 }
 
-fn select_digest_algorithm(identifier: AnyRef<'_>) -> anyhow::Result<&'static digest::Algorithm> {
+pub(crate) fn select_digest_algorithm(identifier: AnyRef<'_>) -> anyhow::Result<&'static digest::Algorithm> {
     match get_first_child(identifier, Tag::Sequence)?.decode_as()? {
         SHA256 => Ok(&digest::SHA256),
         SHA384 => Ok(&digest::SHA384),
@@ -190,7 +189,7 @@ impl<'a> Token<'a> {
     /// Returns the subject of the authority's certificate, which must have been valid at the token's time.
     pub fn verify_signature(&self, authorities: &Authorities) -> anyhow::Result<String> {
         let signer_info = list_children(self.signer_info, Tag::Sequence)?;
-        let [_, _, algorithm, attributes, _, signature, ..] = signer_info[..] else {
+        let [_, _, algorithm, attributes, signature_algorithm, signature, ..] = signer_info[..] else {
             bail!("the token has no signature")
         };
         let find_attribute = |expected_type: ObjectIdentifier| {
@@ -225,23 +224,11 @@ impl<'a> Token<'a> {
         let is_named = |der: &&CertificateDer| digest::digest(algorithm, der).as_ref() == certificate_digest.value();
         let certificate_der =
             self.certificates.iter().find(is_named).context("the token lacks its signer's certificate")?;
-        let subject =
-            escape_text(&x509_cert::Certificate::from_der(certificate_der)?.tbs_certificate().subject().to_string());
-        let certificate = EndEntityCert::try_from(certificate_der)?;
+        let certificate = SignerCertificate::parse_certificate(certificate_der)?;
         // RFC 5652 section 5.4: the signature covers the attributes with the tag of a set.
-        let (message, signature) =
-            (AnyRef::new(Tag::Set, attributes.value())?.to_der()?, get_value(signature, Tag::OctetString)?);
-        let mut results =
-            ALL_VERIFICATION_ALGS.iter().map(|algorithm| certificate.verify_signature(*algorithm, &message, signature));
-        ensure!(results.any(|result| result.is_ok()), "the token's signature is invalid");
-        let anchors = authorities.0.iter().map(anchor_from_trusted_cert).collect::<Result<Vec<_>, _>>()?;
-        let time = UnixTime::since_unix_epoch(self.generation_time.as_duration().try_into()?);
-        let usage = KeyUsage::required(TIME_STAMPING);
-        certificate
-            .verify_for_usage(ALL_VERIFICATION_ALGS, &anchors, &self.certificates, time, usage, None, None)
-            .map_err(|error| {
-                anyhow!("the authority {subject} has no valid timestamping certificate under the given CA: {error}")
-            })?;
-        Ok(subject)
+        let message = AnyRef::new(Tag::Set, attributes.value())?.to_der()?;
+        certificate.verify_signature(signature_algorithm, &message, get_value(signature, Tag::OctetString)?)?;
+        certificate.verify_path(&authorities.0, &self.certificates, self.generation_time)?;
+        Ok(certificate.subject)
     }
 }

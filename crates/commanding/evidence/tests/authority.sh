@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # A timestamp authority of `openssl ts`, for tests. In its directory:
-#   authority.sh create KEY_OPTION USAGE [CONFIG_LINE...]   writes ca.pem, and a certificate under an intermediate CA
+#   authority.sh create KEY_OPTION USAGE [CONFIG_LINE...]   writes ca.pem, and a certificate under an intermediate CA with any USAGE
 #   authority.sh reply                                      answers the request on standard input
 set -euo pipefail
 
@@ -9,11 +9,13 @@ if [ "$1" = reply ]; then
   exec openssl ts -reply -config authority.cnf -queryfile request.tsq
 fi
 curve=(-newkey ec -pkeyopt ec_paramgen_curve:P-256)
+usage=()
+[ -z "$3" ] || usage=(-addext "extendedKeyUsage=$3")
 read -ra key_options <<<"$2"
 openssl req -x509 -noenc -config /dev/null "${curve[@]}" -keyout ca.key -out ca.pem -subj /CN=Root \
   -addext basicConstraints=critical,CA:true
 openssl req -x509 -noenc -config /dev/null "${curve[@]}" -keyout middle.key -out middle.pem -subj /CN=Intermediate \
-  -CA ca.pem -CAkey ca.key -addext basicConstraints=critical,CA:true -addext "extendedKeyUsage=$3"
+  -CA ca.pem -CAkey ca.key -addext basicConstraints=critical,CA:true "${usage[@]}"
 openssl req -x509 -noenc -config /dev/null -newkey "${key_options[@]}" -keyout authority.key -out authority.pem \
   -subj "/CN=Test authority" -CA middle.pem -CAkey middle.key -addext extendedKeyUsage=critical,timeStamping
 echo 01 >serial

@@ -95,6 +95,48 @@ fn reject_replay_refusal_and_untrusted_authority() {
 }
 
 #[test]
+fn accept_intermediate_that_is_not_restricted_to_other_purposes() {
+    for usage in ["", "anyExtendedKeyUsage", "serverAuth,timeStamping"] {
+        TestAuthority::create_authority(P256, usage, &[]).request_token(Hash::default()).unwrap();
+    }
+}
+
+/// Signs the content of a valid token again, under a certificate with `usage` and with `options` of `openssl cms`.
+fn verify_resigned_token(key_option: &str, usage: &str, options: &str) -> Result<String, String> {
+    let authority = TestAuthority::create_authority(P256, "timeStamping", &[]);
+    let script = format!(
+        "openssl req -x509 -noenc -config /dev/null -newkey {key_option} -keyout other.key -out other.pem -subj /CN=Other \
+           -CA ca.pem -CAkey ca.key -addext extendedKeyUsage={usage} &&
+         openssl cms -verify -noverify -binary -inform DER -in token.der -out content.der &&
+         openssl cms -sign -cades -nodetach -binary -md sha256 -econtent_type 1.2.840.113549.1.9.16.1.4 -in content.der \
+           -signer other.pem -inkey other.key {options} -outform DER"
+    );
+    std::fs::write(authority.0.path().join("token.der"), authority.request_token(Hash::default()).unwrap()).unwrap();
+    let output = Command::new("sh").args(["-c", &script]).current_dir(authority.0.path()).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let token = Token::parse_token(&output.stdout).unwrap();
+    token.verify_signature(&authority.read_ca()).map_err(|error| error.to_string())
+}
+
+#[test]
+fn reject_signer_unless_timestamping_is_its_only_and_critical_purpose() {
+    assert_eq!(verify_resigned_token(P256, "critical,timeStamping", ""), Ok("CN=Other".into()));
+    for usage in ["timeStamping", "critical,serverAuth,timeStamping", "critical,anyExtendedKeyUsage"] {
+        assert!(verify_resigned_token(P256, usage, "").unwrap_err().contains("only purpose"), "{usage}");
+    }
+}
+
+#[test]
+fn name_unsupported_key_and_salt_instead_of_invalid_signature() {
+    let verify_token = |key_option, options: &str| verify_resigned_token(key_option, "critical,timeStamping", options);
+    let format_options = |salt_bytes| format!("-keyopt rsa_padding_mode:pss -keyopt rsa_pss_saltlen:{salt_bytes}");
+    assert_eq!(verify_token("rsa:2048", &format_options(32)), Ok("CN=Other".into()));
+    assert!(verify_token("rsa:2048", &format_options(20)).unwrap_err().contains("salt of 20 bytes is not supported"));
+    let error = verify_token("ec -pkeyopt ec_paramgen_curve:brainpoolP256r1", "").unwrap_err();
+    assert!(error.contains("key of the authority CN=Other is not supported"), "{error}");
+}
+
+#[test]
 fn expose_backdated_entry_and_cover_only_entries_under_the_stamped_anchor() {
     let authority = TestAuthority::create_authority(P256, "timeStamping", &[]);
     let mut spec = FleetSpec::new(4, 1);
