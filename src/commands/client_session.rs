@@ -3,6 +3,7 @@
 use super::command::TrackArguments;
 use super::input::parse_timeout;
 use super::order_text::TextContext;
+use super::receipt_timeout::{SubmitTimeout, limit_receipt_wait};
 use anyhow::{Context, anyhow};
 use orbital_client::{Client, ClientError, Submitter, Timeouts};
 use orbital_config::{ClientProfile, ConfigFile, UtcScale};
@@ -268,17 +269,27 @@ impl ClientSession {
         Ok(LogId { epoch, ..current_log })
     }
 
-    /// Limits the wait for a result of `submitter` to the timeout.
+    /// Limits the wait for a receipt of `submitter` to the timeout, from when a submission is queued.
     pub async fn await_receipt<T>(
         &self,
         submitter: &Submitter,
         result: impl Future<Output = Result<T, ClientError>>,
     ) -> anyhow::Result<T> {
-        let result = tokio::time::timeout(self.timeout, result).await.map_err(|_| {
-            let cause = submitter.get_last_failure().map_or("no answer".to_owned(), |error| error.to_string());
-            anyhow!("no receipt within {:?} ({cause}). The submission may still be logged: check with `orbital log` before you repeat it", self.timeout)
-        })?;
-        Ok(result?)
+        let is_pending = || submitter.get_pending_count() > 0;
+        match limit_receipt_wait(self.timeout, is_pending, result).await {
+            Ok(result) => Ok(result?),
+            Err(SubmitTimeout::Preparation(timeout)) => {
+                Err(anyhow!("the checks before the submission have not ended within {timeout:?}"))
+            }
+            Err(SubmitTimeout::Receipt) => {
+                let cause = submitter.get_last_failure().map_or("no answer".to_owned(), |error| error.to_string());
+                Err(anyhow!(
+                    "no receipt within {:?} ({cause}). The submission may still be logged: check with `orbital log` \
+                     before you repeat it",
+                    self.timeout
+                ))
+            }
+        }
     }
 
     /// Takes the `result` of the report that follows the receipt of the command or campaign `id`. Only with `wait` is its

@@ -29,6 +29,7 @@ mod manuals;
 mod mission_gate;
 mod plan;
 mod planner;
+mod receipt_timeout;
 mod relog;
 #[cfg(feature = "harness")]
 mod scenario;
