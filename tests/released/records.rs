@@ -175,7 +175,7 @@ fn verify_released_proofs_of_forked_log() {
 fn query_released_search_block() {
     let directory = tempfile::tempdir().unwrap();
     std::fs::write(directory.path().join("0000000000.block"), read_known_answer("search/0000000000.block")).unwrap();
-    let index = SearchIndex::open(directory.path(), 4).unwrap();
+    let index = SearchIndex::open(directory.path(), 4, Hash::default()).unwrap();
     let filter = Filter { satellite: Some(NodeId(1)), ..Filter::default() };
     assert_eq!(index.find_entries(&filter, 0..4, Order::Ascending, 4).unwrap(), [0, 2]);
 }

@@ -140,8 +140,11 @@ impl BranchIndexer {
         if compared_trees.as_ref() != Some(&trees) {
             let branches = client.find_branches(&trees).await;
             let is_stalled = trees.check_complete().is_err() || branches.iter().any(Result::is_err);
-            let indexes =
-                branches.into_iter().flatten().map(|branch| self.open_index(branch)).collect::<Result<_, _>>()?;
+            let indexes = branches
+                .into_iter()
+                .flatten()
+                .map(|branch| self.open_index(client, branch))
+                .collect::<Result<_, _>>()?;
             *self.known.lock() = KnownBranches { anchor: Some(trees.anchor), indexes, is_stalled };
             *compared_trees = (!is_stalled).then_some(trees);
             if !is_stalled {
@@ -159,12 +162,12 @@ impl BranchIndexer {
         result
     }
 
-    fn open_index(&self, branch: LogBranch) -> Result<Arc<BranchIndex>, SearchError> {
+    fn open_index(&self, client: &Client, branch: LogBranch) -> Result<Arc<BranchIndex>, SearchError> {
         if let Some(index) = self.known.lock().indexes.iter().find(|index| index.branch == branch) {
             return Ok(Arc::clone(index));
         }
         let path = self.directory.join(format_directory_name(&branch));
-        let index = SearchIndex::open(&path, DEFAULT_BLOCK_SIZE)?;
+        let index = SearchIndex::open(&path, DEFAULT_BLOCK_SIZE, crate::indexer::compute_log_hash(client, self.log))?;
         Ok(Arc::new(BranchIndex { branch, index, repair_offset: u64::MAX.into() }))
     }
 }

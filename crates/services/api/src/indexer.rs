@@ -4,14 +4,16 @@ use crate::blocking::run_blocking;
 use crate::branch_indexer::BranchIndexer;
 use crate::error::{ApiError, ApiResult};
 use crate::readable_prefix::find_unavailable_end;
+use crate::search_retention::{ReadableSizes, SearchRetention};
+use futures::FutureExt;
 use orbital_client::{Client, ClientError, EntryLocation, Refusal};
 use orbital_net::ledger::MAX_BATCH_ENTRY_COUNT;
-use orbital_protocol::{LogId, RootState};
+use orbital_protocol::{Hash, LogId, codec};
 use orbital_search::{DEFAULT_BLOCK_SIZE, Filter, Order, SearchError, SearchIndex};
 use parking_lot::Mutex;
 use std::{
     ops::Range,
-    path::{Path, PathBuf},
+    path::Path,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering},
@@ -31,33 +33,6 @@ const COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
 const AVAILABILITY_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_SKIPPED_ENTRY_COUNT: u64 = 256 * DEFAULT_BLOCK_SIZE;
 const MAX_PLANNED_MATCH_COUNT: usize = 64;
-
-/// How much of each center's search index stays in the server's data directory.
-#[derive(Clone, Debug)]
-pub struct SearchRetention {
-    /// The newest entries of a center, over all its epochs. Those that are not root-final stay too.
-    pub entry_count: u64,
-    /// An existing directory that takes the older part, which stays searchable. Without one, that part is deleted.
-    pub archive_directory: Option<PathBuf>,
-}
-
-impl SearchRetention {
-    /// About 100 GB, and four and a half days of a center's full load.
-    pub const DEFAULT_ENTRY_COUNT: u64 = 8_000_000_000;
-
-    /// Returns the index of `log` below which entries are root-final and not retained.
-    fn find_first_index(&self, state: &RootState, log: LogId) -> u64 {
-        let logs = state.chain.logs.range(log..=LogId { epoch: u32::MAX, ..log });
-        let entry_count: u64 = logs.map(|(_, log_state)| log_state.get_size()).sum();
-        entry_count.saturating_sub(self.entry_count).min(state.get_log_size(log))
-    }
-}
-
-impl Default for SearchRetention {
-    fn default() -> Self {
-        Self { entry_count: Self::DEFAULT_ENTRY_COUNT, archive_directory: None }
-    }
-}
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum IndexerError {
@@ -79,6 +54,8 @@ pub(crate) enum SubscriptionRead {
 pub(crate) struct Coverage {
     /// The index holds every ground-final or root-final entry below this size.
     pub indexed_size: u64,
+    /// The center has lost, or withholds, the entries from here on. `state` is then [`IndexState::Stalled`].
+    pub unavailable_index: Option<u64>,
     pub state: IndexState,
 }
 
@@ -106,7 +83,8 @@ pub(crate) struct Indexer {
     pub index: SearchIndex,
     pub log: LogId,
     pub branches: Arc<BranchIndexer>,
-    retention: SearchRetention,
+    /// The entries below this index are outside the retention.
+    first_retained_index: AtomicU64,
     /// Whether the last attempt to release a block failed.
     has_release_failed: AtomicBool,
     /// Whether the log has been seen to hold the tree of the index, since the start and since the last failure.
@@ -129,13 +107,14 @@ impl Indexer {
     ) -> Result<Arc<Self>, SearchError> {
         let name = format!("{}-{}", log.center, log.epoch);
         let directory = directory.join(&name);
-        let mut index = open_index(&directory, DEFAULT_BLOCK_SIZE)?;
-        if let Some(archive_directory) = &retention.archive_directory {
-            index = index.with_archive(archive_directory.join(name));
+        let mut index = open_index(&directory, DEFAULT_BLOCK_SIZE, compute_log_hash(&client, log))?;
+        let genesis_hash = client.get_session().get_context().genesis_hash;
+        if let Some(archive_directory) = retention.select_archive(&name, genesis_hash, index.has_archived_block()) {
+            index = index.with_archive(archive_directory);
         }
         let indexer = Arc::new(Self {
             index,
-            retention,
+            first_retained_index: 0.into(),
             has_release_failed: false.into(),
             log,
             branches: BranchIndexer::start(client.clone(), directory, log),
@@ -145,6 +124,7 @@ impl Indexer {
             unavailable_index: Mutex::default(),
         });
         tokio::spawn(Arc::clone(&indexer).follow_availability(client.clone()));
+        tokio::spawn(Arc::clone(&indexer).follow_retention(client.clone(), retention.entry_count));
         tokio::spawn(Arc::clone(&indexer).follow_log(client));
         Ok(indexer)
     }
@@ -156,8 +136,9 @@ impl Indexer {
         loop {
             let indexed_size = self.get_valid_size(client);
             let is_contested = client.get_session().is_contested(self.log);
+            let unavailable_index = *self.unavailable_index.lock();
             let state = match log_size {
-                _ if self.unavailable_index.lock().is_some() => IndexState::Stalled,
+                _ if unavailable_index.is_some() => IndexState::Stalled,
                 _ if is_contested => self.branches.get_state(client),
                 Ok(Ok(log_size)) if indexed_size >= log_size && self.needs_comparison(indexed_size) => {
                     IndexState::CatchingUp { log_size }
@@ -167,7 +148,8 @@ impl Indexer {
                 _ => IndexState::Stalled,
             };
             if !matches!(state, IndexState::CatchingUp { .. }) || Instant::now() >= deadline {
-                return Coverage { indexed_size, state: if is_contested { IndexState::Stalled } else { state } };
+                let state = if is_contested { IndexState::Stalled } else { state };
+                return Coverage { indexed_size, unavailable_index, state };
             }
             sleep(CATCH_UP_POLL_INTERVAL).await;
         }
@@ -184,7 +166,6 @@ impl Indexer {
         indexed_size: u64,
     ) -> ApiResult<Vec<u64>> {
         let size_before = self.index.get_size();
-        let indexes = indexes.start..self.limit_to_available(indexes.end);
         let result = self.index.find_entries(filter, indexes, order, limit);
         if let Err(SearchError::CorruptBlock { first_index, .. }) = result {
             self.repair_index.fetch_min(first_index, Ordering::Relaxed);
@@ -216,6 +197,17 @@ impl Indexer {
                 *self.unavailable_index.lock() = index;
             }
             sleep(AVAILABILITY_INTERVAL).await;
+        }
+    }
+
+    async fn follow_retention(self: Arc<Self>, client: Client, retained_count: u64) {
+        let mut sizes = ReadableSizes::default();
+        loop {
+            let head = client.get_session().get_head();
+            let is_readable = |location| client.read_entries(location, 1).map(|result| result.is_ok());
+            let first_index = sizes.find_first_index(&head.state, self.log, retained_count, is_readable).await;
+            self.first_retained_index.store(first_index, Ordering::Relaxed);
+            sleep(RETRY_INTERVAL).await;
         }
     }
 
@@ -254,7 +246,7 @@ impl Indexer {
         } else if repair_index != u64::MAX && repair_index >= self.index.get_first_index() {
             self.index.truncate_entries(repair_index)?;
         }
-        self.apply_retention(client).await?;
+        self.apply_retention().await?;
         let size = self.index.get_size();
         let is_due = size > self.index.get_final_size() && comparison_time.elapsed() >= COMPARISON_INTERVAL;
         if is_due || self.needs_comparison(size) {
@@ -289,8 +281,8 @@ impl Indexer {
     }
 
     /// A failed release stops no indexing, and is repeated.
-    async fn apply_retention(self: &Arc<Self>, client: &Client) -> Result<(), IndexerError> {
-        let first_index = self.retention.find_first_index(&client.get_session().get_head().state, self.log);
+    async fn apply_retention(self: &Arc<Self>) -> Result<(), IndexerError> {
+        let first_index = self.first_retained_index.load(Ordering::Relaxed);
         if first_index == 0 {
             return Ok(());
         }
@@ -374,9 +366,14 @@ impl Indexer {
     }
 }
 
+/// Returns the identity of the index of `log`, for [`SearchIndex::open`].
+pub(crate) fn compute_log_hash(client: &Client, log: LogId) -> Hash {
+    codec::hash_value("orbital/1/search-index", &(client.get_session().get_context().genesis_hash, log))
+}
+
 /// Blocks that name no tree may be of any branch, whatever their `final_size` says, so they are indexed again.
-fn open_index(directory: &Path, block_size: u64) -> Result<SearchIndex, SearchError> {
-    let index = SearchIndex::open(directory, block_size)?;
+fn open_index(directory: &Path, block_size: u64, log_hash: Hash) -> Result<SearchIndex, SearchError> {
+    let index = SearchIndex::open(directory, block_size, log_hash)?;
     if index.get_root().is_none() {
         index.truncate_entries(0)?;
     }
@@ -387,7 +384,7 @@ fn open_index(directory: &Path, block_size: u64) -> Result<SearchIndex, SearchEr
 mod tests {
     use super::*;
     use orbital_fixtures::TestFleet;
-    use orbital_protocol::{Entry, Hash, MissionTime};
+    use orbital_protocol::{Entry, MissionTime};
 
     /// Release 59c83e23 wrote its blocks without a root.
     #[test]
@@ -395,8 +392,11 @@ mod tests {
         for (root, expected_size) in [(None, 0), (Some(Hash::default()), 1)] {
             let directory = tempfile::tempdir().unwrap();
             let leaves = [TestFleet::create_leaf(MissionTime::ZERO, Entry::Closing)];
-            SearchIndex::open(directory.path(), 1).unwrap().append_tree_leaves(&leaves, 1, root).unwrap();
-            assert_eq!(open_index(directory.path(), 1).unwrap().get_size(), expected_size);
+            SearchIndex::open(directory.path(), 1, Hash::default())
+                .unwrap()
+                .append_tree_leaves(&leaves, 1, root)
+                .unwrap();
+            assert_eq!(open_index(directory.path(), 1, Hash::default()).unwrap().get_size(), expected_size);
         }
     }
 }

@@ -26,10 +26,11 @@ mod position;
 mod readable_prefix;
 mod revocations;
 mod routes;
+mod search_retention;
 mod server;
 mod state;
 
-pub use indexer::SearchRetention;
 pub use oidc::OidcOptions;
 pub use routes::credentials::AccessOptions;
+pub use search_retention::SearchRetention;
 pub use server::{Server, ServerError, ServerOptions, TlsFiles};

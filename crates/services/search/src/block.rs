@@ -2,7 +2,8 @@
 //!
 //! A fixed-size header locates checksummed sections, so that a query reads only those it needs: the distinct keys, the
 //! times, 256 buckets of offsets by key, and 256 buckets of offsets by digest. After them can follow the checksummed root
-//! of the tree that ends with the block.
+//! of the tree that ends with the block. The header's checksum also covers the [`BlockId`], which the file does not hold,
+//! so a block of another fleet, log or position reads as corrupt.
 
 use crate::{
     SearchError,
@@ -17,7 +18,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
-const FORMAT_VERSION: u8 = 1;
+/// Version 1 has the same layout, and no [`BlockId`] in its checksum.
+const FORMAT_VERSION: u8 = 2;
 const BUCKET_COUNT: usize = 256;
 const KEY_SECTION: usize = 0;
 const TIME_SECTION: usize = 1;
@@ -27,6 +29,19 @@ const SECTION_COUNT: usize = FIRST_DIGEST_SECTION + BUCKET_COUNT;
 const CHECKSUM_BYTES: usize = 4;
 /// The version, three `u64` fields, the section table and the checksum.
 const HEADER_BYTES: usize = 1 + 24 + 4 * (SECTION_COUNT + 1) + CHECKSUM_BYTES;
+
+#[derive(Clone, Copy, BorshSerialize)]
+pub(crate) struct BlockId {
+    /// Identifies the fleet and the log.
+    pub log_hash: Hash,
+    pub first_index: u64,
+}
+
+impl BlockId {
+    fn compute_checksum_seed(&self) -> u32 {
+        crc32c::crc32c(&codec::encode(self))
+    }
+}
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Header {
@@ -44,7 +59,13 @@ pub(crate) struct BlockSummary {
 }
 
 /// Writes the block without a sync: checksums expose a torn file, and the log replaces it.
-pub(crate) fn write_block(path: &Path, rows: &[Row], final_size: u64, root: Option<Hash>) -> Result<(), SearchError> {
+pub(crate) fn write_block(
+    path: &Path,
+    id: BlockId,
+    rows: &[Row],
+    final_size: u64,
+    root: Option<Hash>,
+) -> Result<(), SearchError> {
     let mut offsets_by_key = BTreeMap::<Key, Vec<u32>>::new();
     let mut times = Vec::<(u32, MissionTime)>::new();
     let mut digest_buckets = vec![Vec::<(u32, u32)>::new(); BUCKET_COUNT];
@@ -73,7 +94,9 @@ pub(crate) fn write_block(path: &Path, rows: &[Row], final_size: u64, root: Opti
         *end = body.len().try_into().expect("a block is smaller than 4 GiB");
     }
     body.extend(root.into_iter().flat_map(|root| append_checksum(root.0.into())));
-    let bytes = [append_checksum(codec::encode_versioned(FORMAT_VERSION, &header)), body].concat();
+    let mut bytes = codec::encode_versioned(FORMAT_VERSION, &header);
+    bytes.extend(crc32c::crc32c_append(id.compute_checksum_seed(), &bytes).to_le_bytes());
+    bytes.extend(body);
     // The directory holds only derived data, so an operator may have deleted it.
     let result = path.parent().map_or(Ok(()), fs::create_dir_all).and_then(|()| fs::write(path, bytes));
     result.map_err(|cause| SearchError::Io { path: path.into(), cause })
@@ -90,14 +113,17 @@ pub(crate) struct BlockReader {
 }
 
 impl BlockReader {
-    pub fn open(path: PathBuf, first_index: u64) -> Result<Self, SearchError> {
+    pub fn open(path: PathBuf, id: BlockId) -> Result<Self, SearchError> {
+        let first_index = id.first_index;
         let file = File::open(&path).map_err(|cause| match cause.kind() {
             std::io::ErrorKind::NotFound => SearchError::CorruptBlock { path: path.clone(), first_index },
             _ => SearchError::Io { path: path.clone(), cause },
         })?;
         let file = BlockFile { file, path, first_index };
-        let bytes = file.read_checked(0, HEADER_BYTES)?;
-        let header = codec::decode_versioned(FORMAT_VERSION, &bytes).map_err(|_| file.create_corruption_error())?;
+        let bytes = file.read_bytes(0, HEADER_BYTES)?;
+        let (version, seed) = if bytes[0] == 1 { (1, 0) } else { (FORMAT_VERSION, id.compute_checksum_seed()) };
+        let bytes = file.remove_checksum(bytes, seed)?;
+        let header = codec::decode_versioned(version, &bytes).map_err(|_| file.create_corruption_error())?;
         Ok(Self { file, header })
     }
 
@@ -174,13 +200,22 @@ struct BlockFile {
 impl BlockFile {
     /// Reads `length` bytes that end with their checksum, and returns the rest.
     fn read_checked(&self, position: usize, length: usize) -> Result<Vec<u8>, SearchError> {
+        self.remove_checksum(self.read_bytes(position, length)?, 0)
+    }
+
+    fn read_bytes(&self, position: usize, length: usize) -> Result<Vec<u8>, SearchError> {
         let mut bytes = vec![0; length];
         self.file.read_exact_at(&mut bytes, position as u64).map_err(|cause| match cause.kind() {
             std::io::ErrorKind::UnexpectedEof => self.create_corruption_error(),
             _ => SearchError::Io { path: self.path.clone(), cause },
         })?;
-        let checksum = bytes.split_off(length.saturating_sub(CHECKSUM_BYTES));
-        if checksum == crc32c::crc32c(&bytes).to_le_bytes() { Ok(bytes) } else { Err(self.create_corruption_error()) }
+        Ok(bytes)
+    }
+
+    fn remove_checksum(&self, mut bytes: Vec<u8>, seed: u32) -> Result<Vec<u8>, SearchError> {
+        let checksum = bytes.split_off(bytes.len().saturating_sub(CHECKSUM_BYTES));
+        let is_intact = checksum == crc32c::crc32c_append(seed, &bytes).to_le_bytes();
+        if is_intact { Ok(bytes) } else { Err(self.create_corruption_error()) }
     }
 
     fn create_corruption_error(&self) -> SearchError {

@@ -2,7 +2,7 @@
 
 use crate::{
     SearchError,
-    block::{BlockReader, write_block},
+    block::{BlockId, BlockReader, write_block},
     filter::{Filter, Row},
     start::{IndexStart, replace_file},
 };
@@ -31,6 +31,7 @@ pub struct SearchIndex {
     directory: PathBuf,
     archive_directory: Option<PathBuf>,
     block_size: u64,
+    log_hash: Hash,
     /// It is locked after `state`.
     start: RwLock<IndexStart>,
     state: RwLock<State>,
@@ -47,12 +48,19 @@ struct State {
 
 impl SearchIndex {
     /// Opens or creates the index in `directory`. The entries of the last, partial block must be appended again.
-    pub fn open(directory: &Path, block_size: u64) -> Result<Self, SearchError> {
+    /// `log_hash` identifies the fleet and the log; a block that was written under another one is corrupt.
+    pub fn open(directory: &Path, block_size: u64, log_hash: Hash) -> Result<Self, SearchError> {
         fs::create_dir_all(directory).map_err(|cause| SearchError::Io { path: directory.into(), cause })?;
         let start = IndexStart::read_file(directory);
         let directory = directory.into();
-        let index =
-            Self { directory, archive_directory: None, block_size, start: start.into(), state: RwLock::default() };
+        let index = Self {
+            directory,
+            archive_directory: None,
+            block_size,
+            log_hash,
+            start: start.into(),
+            state: RwLock::default(),
+        };
         let block_count =
             (start.local_number..).find(|number| !index.get_block_path(*number).exists()).unwrap_or_default();
         index.remove_blocks_outside(start.local_number..block_count)?;
@@ -64,6 +72,12 @@ impl SearchIndex {
     /// Makes [`Self::release_oldest_block`] move blocks to `directory`, whose parent must exist then. Queries read them there.
     pub fn with_archive(self, directory: PathBuf) -> Self {
         Self { archive_directory: Some(directory), ..self }
+    }
+
+    /// Returns whether [`Self::release_oldest_block`] has moved a block to an archive.
+    pub fn has_archived_block(&self) -> bool {
+        let start = self.start.read();
+        start.archived_number < start.local_number
     }
 
     /// A block behind a missing one may be of another branch than the one that will fill the gap.
@@ -155,7 +169,8 @@ impl SearchIndex {
         let directory = self.archive_directory.as_ref().expect("only an index with an archive has an archived block");
         create_archive_directory(directory).map_err(|cause| SearchError::Io { path: directory.clone(), cause })?;
         let rows = Vec::from_iter(leaves.iter().map(Row::from_leaf));
-        write_block(&self.get_block_path(first_index / self.block_size), &rows, first_index + self.block_size, None)
+        let number = first_index / self.block_size;
+        write_block(&self.get_block_path(number), self.get_block_id(number), &rows, first_index + self.block_size, None)
     }
 
     /// Returns the root of the tree of all indexed entries, if [`Self::append_tree_leaves`] has named it.
@@ -207,7 +222,7 @@ impl SearchIndex {
         let block_count = state.block_count;
         let rows = [&state.tail[..], &rows].concat();
         drop(state);
-        write_block(&self.get_block_path(block_count), &rows, final_size, root)?;
+        write_block(&self.get_block_path(block_count), self.get_block_id(block_count), &rows, final_size, root)?;
         *self.state.write() = State { block_count: block_count + 1, tail: Vec::new(), final_size, root };
         Ok(())
     }
@@ -306,8 +321,12 @@ impl SearchIndex {
         archive_directory.unwrap_or(&self.directory).join(get_block_name(number))
     }
 
+    fn get_block_id(&self, number: u64) -> BlockId {
+        BlockId { log_hash: self.log_hash, first_index: number * self.block_size }
+    }
+
     fn open_block(&self, number: u64) -> Result<BlockReader, SearchError> {
-        BlockReader::open(self.get_block_path(number), number * self.block_size)
+        BlockReader::open(self.get_block_path(number), self.get_block_id(number))
     }
 }
 

@@ -44,7 +44,7 @@ fn find_released_entries_in_the_archive_or_say_that_they_are_omitted() {
         let directory = tempfile::tempdir().unwrap();
         let [local, archive] = ["local", "archive"].map(|name| directory.path().join(name));
         let open_index = || {
-            let index = SearchIndex::open(&local, 100).unwrap();
+            let index = SearchIndex::open(&local, 100, Hash::default()).unwrap();
             if has_archive { index.with_archive(archive.clone()) } else { index }
         };
         let index = open_index();
@@ -74,17 +74,19 @@ fn find_released_entries_in_the_archive_or_say_that_they_are_omitted() {
 fn start_a_new_index_at_the_first_retained_block() {
     let directory = tempfile::tempdir().unwrap();
     let leaves: Vec<_> = generate_leaves(4, 500).take(500).collect();
-    let index = SearchIndex::open(directory.path(), 100).unwrap();
+    let index = SearchIndex::open(directory.path(), 100, Hash::default()).unwrap();
     index.append_leaves(&leaves[..150], 150).unwrap();
     index.skip_to_block(320).unwrap();
     index.append_leaves(&leaves[index.get_size() as usize..], 500).unwrap();
-    assert!(list_all(&SearchIndex::open(directory.path(), 100).unwrap()).unwrap().into_iter().eq(300..500));
+    assert!(
+        list_all(&SearchIndex::open(directory.path(), 100, Hash::default()).unwrap()).unwrap().into_iter().eq(300..500)
+    );
 }
 
 #[test]
 fn match_scan_for_random_filters() {
     let directory = tempfile::tempdir().unwrap();
-    let index = SearchIndex::open(directory.path(), 3000).unwrap();
+    let index = SearchIndex::open(directory.path(), 3000, Hash::default()).unwrap();
     let leaves: Vec<_> = generate_leaves(40, 500).take(20_000).collect();
     leaves.chunks(7001).for_each(|chunk| index.append_leaves(chunk, 0).unwrap());
     let mut random = ChaCha8Rng::seed_from_u64(2);
@@ -121,12 +123,12 @@ fn match_scan_for_random_filters() {
 fn report_corrupt_block_and_recover_by_truncation() {
     let directory = tempfile::tempdir().unwrap();
     let leaves: Vec<_> = generate_leaves(5, 500).take(350).collect();
-    SearchIndex::open(directory.path(), 100).unwrap().append_leaves(&leaves, 120).unwrap();
+    SearchIndex::open(directory.path(), 100, Hash::default()).unwrap().append_leaves(&leaves, 120).unwrap();
     let path = directory.path().join("0000000001.block");
     let mut bytes = std::fs::read(&path).unwrap();
     bytes[2100] ^= 1;
     std::fs::write(path, bytes).unwrap();
-    let index = SearchIndex::open(directory.path(), 100).unwrap();
+    let index = SearchIndex::open(directory.path(), 100, Hash::default()).unwrap();
     assert_eq!((index.get_size(), index.get_final_size()), (300, 120));
     assert!(matches!(list_all(&index), Err(SearchError::CorruptBlock { first_index: 100, .. })));
     index.truncate_entries(100).unwrap();
@@ -137,7 +139,7 @@ fn report_corrupt_block_and_recover_by_truncation() {
 #[test]
 fn report_deleted_block_as_corrupt() {
     let directory = tempfile::tempdir().unwrap();
-    let index = SearchIndex::open(directory.path(), 100).unwrap();
+    let index = SearchIndex::open(directory.path(), 100, Hash::default()).unwrap();
     index.append_leaves(&Vec::from_iter(generate_leaves(5, 500).take(350)), 0).unwrap();
     std::fs::remove_file(directory.path().join("0000000001.block")).unwrap();
     assert!(matches!(list_all(&index), Err(SearchError::CorruptBlock { first_index: 100, .. })));
@@ -146,12 +148,12 @@ fn report_deleted_block_as_corrupt() {
 #[test]
 fn restore_root_of_last_block_after_restart_and_truncation() {
     let directory = tempfile::tempdir().unwrap();
-    let index = SearchIndex::open(directory.path(), 100).unwrap();
+    let index = SearchIndex::open(directory.path(), 100, Hash::default()).unwrap();
     for (leaves, tag) in Vec::from_iter(generate_leaves(5, 500).take(350)).chunks(50).zip(1..) {
         index.append_tree_leaves(leaves, 0, Some(Hash([tag; 32]))).unwrap();
     }
     assert_eq!(index.get_root(), Some(Hash([7; 32])));
-    let index = SearchIndex::open(directory.path(), 100).unwrap();
+    let index = SearchIndex::open(directory.path(), 100, Hash::default()).unwrap();
     assert_eq!((index.get_size(), index.get_root()), (300, Some(Hash([6; 32]))));
     index.truncate_entries(250).unwrap();
     assert_eq!((index.get_size(), index.get_root()), (200, Some(Hash([4; 32]))));
@@ -161,7 +163,7 @@ fn restore_root_of_last_block_after_restart_and_truncation() {
 fn rebuild_deleted_directory_and_append_nothing_while_writes_fail() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("index");
-    let index = SearchIndex::open(&path, 100).unwrap();
+    let index = SearchIndex::open(&path, 100, Hash::default()).unwrap();
     let leaves = Vec::from_iter(generate_leaves(5, 500).take(200));
     index.append_leaves(&leaves[..50], 0).unwrap();
     std::fs::remove_dir(&path).unwrap();
@@ -178,7 +180,7 @@ fn rebuild_deleted_directory_and_append_nothing_while_writes_fail() {
 #[ignore = "a benchmark that writes 1.4 GB"]
 fn measure_queries_over_100_million_entries() {
     let directory = tempfile::tempdir().unwrap();
-    let index = SearchIndex::open(directory.path(), DEFAULT_BLOCK_SIZE).unwrap();
+    let index = SearchIndex::open(directory.path(), DEFAULT_BLOCK_SIZE, Hash::default()).unwrap();
     let mut leaves = generate_leaves(200, u64::MAX);
     (0..10_000).for_each(|_| index.append_leaves(&leaves.by_ref().take(10_000).collect::<Vec<_>>(), 0).unwrap());
     let all = Filter::default();
@@ -210,5 +212,22 @@ fn measure_queries_over_100_million_entries() {
             start.elapsed().as_secs_f64() * 1000.0
         };
         println!("{name}: {:.1?} ms", [0; 3].map(measure_ms));
+    }
+}
+
+#[test]
+fn take_block_of_other_log_or_position_for_corrupt() {
+    let directory = tempfile::tempdir().unwrap();
+    let leaves = vec![generate_leaves(1, 1).next().unwrap(); 3];
+    let open_index = |name: &str, log_hash| {
+        let index = SearchIndex::open(&directory.path().join(name), 1, log_hash).unwrap();
+        index.append_leaves(&leaves, 3).unwrap();
+        index
+    };
+    let (index, _other) = (open_index("own", Hash([1; 32])), open_index("other", Hash([2; 32])));
+    for source in ["other/0000000001.block", "own/0000000000.block"] {
+        std::fs::copy(directory.path().join(source), directory.path().join("own/0000000001.block")).unwrap();
+        let result = index.find_entries(&Filter::default(), 0..3, Order::Ascending, 3);
+        assert!(matches!(result, Err(SearchError::CorruptBlock { first_index: 1, .. })), "{source}: {result:?}");
     }
 }

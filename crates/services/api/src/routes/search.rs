@@ -11,7 +11,7 @@ use crate::{
 use axum::{Json, extract::State};
 use base64::prelude::*;
 use futures::future::try_join_all;
-use orbital_client::Session;
+use orbital_client::{Client, Session};
 use orbital_protocol::*;
 use orbital_search::{EntryKind, Filter, Order};
 use serde::{Deserialize, Serialize};
@@ -114,7 +114,7 @@ async fn find_batches(
     let mut positions = Vec::<BranchPosition>::new();
     let mut is_current = true;
     let mut may_have_lost_entries = false;
-    for (epoch, Coverage { indexed_size, state }, indexer) in epochs {
+    for (epoch, Coverage { indexed_size, unavailable_index, state }, indexer) in epochs {
         let mut indexes = match (parameters.cursor, order) {
             _ if positions.len() >= limit => break,
             (Some(cursor), Order::Ascending) if epoch == cursor.epoch => cursor.index + 1..u64::MAX,
@@ -125,7 +125,9 @@ async fn find_batches(
         let find_matches = {
             let session = server.client.get_session().clone();
             let (indexer, indexes, limit) = (Arc::clone(&indexer), indexes.clone(), limit - positions.len());
-            move || find_positions(&session, &indexer, (filter, order), &indexes, limit, indexed_size)
+            move || {
+                find_positions(&session, &indexer, (filter, order), &indexes, limit, indexed_size, unavailable_index)
+            }
         };
         positions.extend(crate::blocking::run_blocking(find_matches).await?);
         if positions.len() >= limit && order == Order::Ascending {
@@ -160,10 +162,11 @@ fn find_positions(
     indexes: &Range<u64>,
     limit: usize,
     indexed_size: u64,
+    unavailable_index: Option<u64>,
 ) -> ApiResult<Vec<BranchPosition>> {
-    let mut final_indexes = indexes.clone();
+    let mut final_indexes = indexes.start..indexes.end.min(unavailable_index.unwrap_or(u64::MAX));
     if session.may_have_branches(indexer.log) {
-        final_indexes.end = indexes.end.min(session.get_root_final_size(indexer.log));
+        final_indexes.end = final_indexes.end.min(session.get_root_final_size(indexer.log));
     }
     let locate_entry = |index, tree| BranchPosition { position: Position { epoch: indexer.log.epoch, index }, tree };
     let mut positions = Vec::new();
@@ -201,7 +204,7 @@ pub(super) struct RangeParameters {
 #[derive(Serialize)]
 pub(super) struct RangeBody {
     items: Vec<String>,
-    /// `None` at the end of the center's log.
+    /// `None` at the end of the center's log, or of an epoch that can still get entries.
     next_position: Option<Position>,
 }
 
@@ -217,6 +220,8 @@ pub(super) async fn read_range(
         return Ok(Json(RangeBody { items: Vec::new(), next_position: None }));
     }
     let log = start.to_location(center).log;
+    // The size of a log that the root had closed before is its last one.
+    let is_closed = state.client.get_session().get_root_log(log).is_some_and(|log| !log.status.is_active());
     let anchor_size = state.client.get_session().get_root_final_size(log);
     // Root-final entries need no quorum, so they remain readable from a mirror.
     let is_anchored = start.index < anchor_size;
@@ -235,7 +240,18 @@ pub(super) async fn read_range(
     let (items, position_count) =
         prove_positions(&state.client, center, &positions, Order::Ascending, Filter::default()).await?;
     let index = start.index + position_count as u64;
-    let next_epoch = (start.epoch < current_epoch).then(|| Position { epoch: start.epoch + 1, index: 0 });
-    let next_position = if is_anchored || index < end_index { Some(Position { index, ..start }) } else { next_epoch };
+    let next_position = if is_anchored || index < end_index {
+        Some(Position { index, ..start })
+    } else if start.epoch < current_epoch && (is_closed || follows_closing_entry(&state.client, log, index).await?) {
+        Some(Position { epoch: start.epoch + 1, index: 0 })
+    } else {
+        None
+    };
     Ok(Json(RangeBody { items: items.iter().map(encode_batch).collect(), next_position }))
+}
+
+/// Validators go on logging until they learn of the next epoch, which can be hours after this server does.
+async fn follows_closing_entry(client: &Client, log: LogId, index: u64) -> ApiResult<bool> {
+    let Some(index) = index.checked_sub(1) else { return Ok(false) };
+    Ok(client.read_entries(EntryLocation { log, index }, 1).await?.leaves[0].entry == Entry::Closing)
 }
