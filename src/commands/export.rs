@@ -43,7 +43,7 @@ async fn write_export(session: &ClientSession, arguments: &Arguments) -> anyhow:
     let timestamper = Timestamper::new(session, &arguments.timestamps)?;
     let spinner = start_spinner("reading and verifying the commands of all centers".to_owned());
     let (query, history, unread_logs) = arguments.period.prove_history(session, arguments.satellite).await?;
-    if let Some(runs) = super::command::find_later_runs(session, query, &history.summary).await {
+    if let Some(runs) = super::command::find_later_runs(session, query, &history.summary).await? {
         ensure!(!runs.has_hazardous_command, "{}, or select an earlier period with --to", runs.description);
         spinner.suspend(|| eprintln!("warning: {}", runs.description));
     }

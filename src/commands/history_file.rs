@@ -51,7 +51,7 @@ pub fn format_variant(variant: impl serde::Serialize) -> String {
 
 pub fn format_summary(summary: &HistorySummary, context: &TextContext) -> String {
     let utc = context.utc;
-    let HistorySummary { satellite, from, to, is_complete, gaps, commands, content_hash } = summary;
+    let HistorySummary { satellite, from, to, is_complete, gaps, commands, adjacent_runs, content_hash } = summary;
     let from = utc.format_time(*from);
     let to = utc.format_time(*to);
     let mut lines = vec![
@@ -61,6 +61,9 @@ pub fn format_summary(summary: &HistorySummary, context: &TextContext) -> String
         format!("  commands   {} that ran or may have run", commands.len()),
     ];
     lines.extend(commands.iter().map(|command| format_command(command, context)));
+    lines.extend(adjacent_runs.iter().map(|run| {
+        format!("adjacent: {} at {}, outside the period only by its clock", run.id, utc.format_time(run.time))
+    }));
     lines.extend(gaps.iter().map(|gap| {
         format!("GAP: {}", std::fmt::from_fn(|formatter| gap.write_text(formatter, |time| utc.format_time(time))))
     }));

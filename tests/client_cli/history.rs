@@ -102,3 +102,15 @@ fn name_unreachable_center_and_refuse_approval_of_cancelled_command() {
     let error = get_error(history);
     assert!(error.contains("center 1002") && error.contains("the list is incomplete"), "{error}");
 }
+
+#[test]
+fn name_burn_in_export_before_its_outcome_is_downlinked() {
+    let cluster = TestCluster::start_cluster(ALL_NODES);
+    let burn = cluster.approve_new_command("--satellite 3 --apid 0x100 --data 01 --not-before +15min");
+    cluster.wait_for_status(&burn, |status| !status["outcomes"].as_array().unwrap().is_empty());
+    cluster.signal_node(&json!("emulator"), rustix::process::Signal::KILL);
+    cluster.wait_for_status(&burn, |status| status["may_have_run"] == true);
+    let export = cluster.run_client("export claim --satellite 3");
+    let output = if export.status.success() { &export.stdout } else { &export.stderr };
+    assert!(String::from_utf8_lossy(output).contains(&burn), "{export:?}");
+}

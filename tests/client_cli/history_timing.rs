@@ -66,6 +66,13 @@ async fn log_commands(cluster: &TestCluster, command_count: u64) -> CommandId {
         links.push(Entry::from(link.sign(context, &satellite_keys)));
     }
 
+    let time = MissionTime(2);
+    let link_count = links.len() as u64;
+    let head =
+        ChainHead { satellite: SATELLITE, incarnation: 0, boot, link_count, hash: previous, final_count: 0, time };
+    let signed = head.sign(context, &satellite_keys);
+    links.push(Entry::ChainHead(Box::new(ReceivedChainHead { signed, received_at: time })));
+
     let mut last_locations = Vec::new();
     for center in (0..CENTER_COUNT).map(|offset| NodeId(NodeId::FIRST_CENTER.0 + offset)) {
         let own_copies = copies.iter().filter(|copy| copy.log.center == center);

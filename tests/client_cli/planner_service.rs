@@ -85,7 +85,7 @@ impl TestCluster {
         held
     }
 
-    fn signal_node(&self, name: &Value, signal: Signal) {
+    pub(super) fn signal_node(&self, name: &Value, signal: Signal) {
         let status: Value = serde_json::from_slice(&self.run_orbital("cluster status --json").stdout).unwrap();
         let node = status["nodes"].as_array().unwrap().iter().find(|node| node["name"] == *name).unwrap();
         kill_process(Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap(), signal).unwrap();

@@ -309,7 +309,7 @@ paths:
         - *batch_limit
       responses:
         "200":
-          description: One page. `next_position` is null at the end of the center's log. Contested entries get the error `forked`.
+          description: One page. `next_position` is null at the end of the center's log, and of an epoch that can still get entries. Contested entries get the error `forked`.
           content:
             application/json:
               schema:
@@ -723,7 +723,11 @@ components:
                 type: object
                 required: [kind]
                 properties:
-                  kind: { enum: [unproven-period, missing-links, branched-chain, missing-order, missing-authorization, missing-governance] }
+                  kind: { enum: [unproven-period, missing-links, branched-chain, missing-order, missing-authorization, missing-admission, missing-governance] }
+            adjacent_runs:
+              type: array
+              description: The runs that only the satellite's clock places outside the period. Absent if there is none.
+              items: { type: object, required: [id, outcome, time_ms] }
             commands:
               type: array
               items:

@@ -95,7 +95,7 @@ pub async fn print_history(
     let spinner = start_spinner("reading and verifying the commands of all centers".to_owned());
     if let Some((path, satellite)) = arguments.proof.as_deref().zip(arguments.satellite) {
         let (query, proof, unread_logs) = arguments.period.prove_history(session, satellite).await?;
-        let later_runs = super::find_later_runs(session, query, &proof.summary).await;
+        let later_runs = super::find_later_runs(session, query, &proof.summary).await?;
         spinner.finish_and_clear();
         warn_of_unread_logs(&unread_logs);
         if let Some(runs) = later_runs {

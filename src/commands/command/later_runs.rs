@@ -1,5 +1,6 @@
 //! Finds the commands that a history proof omits because its default end, the newest root-final statement, precedes their run.
 
+use super::CommandView;
 use crate::commands::client_session::ClientSession;
 use orbital_client::{CommandReport, CommandScope};
 use orbital_history::{HistoryQuery, HistorySummary, is_execution};
@@ -13,33 +14,49 @@ pub struct LaterRuns {
     pub description: String,
 }
 
-/// Returns `None` if `query` has an explicit end, or no log that answers has a run after the period of `summary`.
+/// Returns `None` if `query` has an explicit end, or no log that answers has a command that ran or may have run after
+/// the period of `summary`.
 pub async fn find_later_runs(
     session: &ClientSession,
     query: HistoryQuery,
     summary: &HistorySummary,
-) -> Option<LaterRuns> {
+) -> anyhow::Result<Option<LaterRuns>> {
     if query.to.is_some() {
-        return None;
+        return Ok(None);
     }
-    let follower = session.client.follow_selected_commands(CommandScope::Since(summary.to));
-    let unread_logs = follower.read_logs(Duration::MAX).await;
-    let mut reports = follower.list_reports(None, &unread_logs).await;
-    let is_later_run = |outcome: &Outcome| {
-        outcome.satellite == summary.satellite && is_execution(outcome) && outcome.time > summary.to
+    let list_reports = async |scope| {
+        let follower = session.client.follow_selected_commands(scope);
+        let unread_logs = follower.read_logs(Duration::MAX).await;
+        let mut reports = follower.list_reports(None, &unread_logs).await;
+        reports.retain(|report| report.command.order.satellite == summary.satellite);
+        reports
     };
+    let (mut reports, mut open_reports) =
+        futures::join!(list_reports(CommandScope::Since(summary.to)), list_reports(CommandScope::OpenAt(summary.to)));
+    let is_later_run = |outcome: &Outcome| is_execution(outcome) && outcome.time > summary.to;
     reports.retain(|report| report.outcomes.iter().any(is_later_run));
+    // Until the next downlink, a run has no outcome on the ground.
+    let now = session.get_time()?;
+    open_reports.retain(|report| {
+        report.command.order.get_start_deadline() > summary.to
+            && report.get_terminal_outcome().is_none()
+            && session.client.derive_status(report, &Default::default(), now).is_run_unknown
+            && reports.iter().all(|known| known.id != report.id)
+    });
+    let views = CommandView::from_reports(session, &open_reports).await?;
+    let possible_runs = views.iter().filter(|view| view.status.as_ref().is_none_or(|status| status.is_run_unknown));
+    reports.extend(possible_runs.filter_map(|view| view.report.cloned()));
     let is_hazardous = |report: &CommandReport| report.class == CommandClass::Hazardous;
     reports.sort_by_key(|report| !is_hazardous(report));
-    let has_hazardous_command = is_hazardous(reports.first()?);
+    let has_hazardous_command = reports.iter().any(is_hazardous);
     let ids = Vec::from_iter(reports.iter().take(MAX_NAMED_COMMAND_COUNT).map(|report| report.id.to_string()));
     let description = format!(
-        "the root-final history ends at {}, and omits the commands that satellite {} has run since (command_count {}, \
+        "the root-final history ends at {}, and omits the commands that satellite {} has run or may have run since (command_count {}, \
          including {}); repeat this after its next pass is root-final",
         session.utc.format_time(summary.to),
         summary.satellite,
         reports.len(),
         ids.join(", ")
     );
-    Some(LaterRuns { has_hazardous_command, description })
+    Ok((!reports.is_empty()).then_some(LaterRuns { has_hazardous_command, description }))
 }

@@ -14,7 +14,8 @@ use std::fmt::Write;
 
 pub(crate) fn format_report(export: &Export, genesis: &Genesis) -> anyhow::Result<String> {
     let utc = UtcScale::from_genesis(genesis);
-    let HistorySummary { satellite, from, to, is_complete, gaps, commands, content_hash } = &export.history.summary;
+    let HistorySummary { satellite, from, to, is_complete, gaps, commands, adjacent_runs, content_hash } =
+        &export.history.summary;
     let entries = list_history_entries(&export.history)?;
     let times = match &export.timestamps {
         Some(timestamps) => timestamps.find_stated_times(&entries)?,
@@ -37,6 +38,10 @@ pub(crate) fn format_report(export: &Export, genesis: &Genesis) -> anyhow::Resul
             summary.max_delay_s
         )?,
         None => writeln!(text, "Timestamps    none, so every time rests on the fleet's own keys")?,
+    }
+    for run in adjacent_runs {
+        let time = utc.format_time(run.time);
+        writeln!(text, "Adjacent      {} at {time}, outside the period only by the satellite's clock", run.id)?;
     }
     for gap in gaps {
         writeln!(

@@ -87,7 +87,7 @@ pub fn verify_path(
         ensure!(options.capture.is_none(), "a capture needs a proof file of `orbital telemetry verify`");
         if path.is_dir() || HistoryProof::is_history_json(&text) {
             let history = HistoryProof::from_json(&text).with_context(|| describe_failure("history"))?;
-            let summary = history.verify(genesis, verifier).with_context(|| describe_failure("history"))?.clone();
+            let summary = history.verify(genesis, verifier).with_context(|| describe_failure("history"))?;
             let dated_entries = list_history_entries(&history)?;
             if path.is_dir() {
                 export =

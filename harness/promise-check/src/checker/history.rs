@@ -19,7 +19,7 @@ impl Checker<'_> {
             if let Ok(summary) = summary
                 && !self.run.faults.byzantine_satellites.contains(&summary.satellite)
             {
-                self.check_history(summary);
+                self.check_history(&summary);
             }
         }
     }

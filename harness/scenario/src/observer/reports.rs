@@ -48,8 +48,7 @@ impl Observer {
         verifier: &RootVerifier,
         proof: &HistoryProof,
     ) {
-        let summary =
-            HistoryProof::from_json(&proof.to_json()).and_then(|file| file.verify(genesis, verifier).cloned());
+        let summary = HistoryProof::from_json(&proof.to_json()).and_then(|file| file.verify(genesis, verifier));
         let result = summary.map_err(|error| format!("is invalid: {error}"));
         if let Err(fact) = result.and_then(|summary| self.check_history(&summary)) {
             let description = format!("the history proof of satellite {} {fact}", proof.summary.satellite);

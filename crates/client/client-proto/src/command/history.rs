@@ -170,7 +170,10 @@ impl Evidence {
 fn may_need_older_entry(gap: &HistoryGap, query: HistoryQuery) -> bool {
     match gap {
         HistoryGap::UnprovenPeriod { from_ms, .. } => Some(*from_ms) == query.from,
-        HistoryGap::MissingLinks(_) | HistoryGap::MissingOrder { .. } | HistoryGap::MissingAuthorization { .. } => true,
+        HistoryGap::MissingLinks(_)
+        | HistoryGap::MissingOrder { .. }
+        | HistoryGap::MissingAuthorization { .. }
+        | HistoryGap::MissingAdmission { .. } => true,
         HistoryGap::BranchedChain(_) | HistoryGap::MissingGovernance {} => false,
     }
 }

@@ -4,6 +4,7 @@
 //! it trusts nothing that the file's author claims. Completeness rests on the satellite's outcome chain, not on any
 //! center's index: leaving out an entry leaves a gap that the derived summary names.
 
+mod admission;
 mod chain;
 mod operations;
 mod selection;
@@ -18,7 +19,7 @@ use orbital_protocol::{codec::DecodeError, *};
 use selection::Selection;
 use serde::{Deserialize, Serialize};
 
-pub const HISTORY_FORMAT_VERSION: u32 = 1;
+pub const HISTORY_FORMAT_VERSION: u32 = 2;
 const FORMAT_NAME: &str = "orbital-command-history";
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -45,6 +46,15 @@ pub enum HistoryError {
     Certificate(#[from] CertificateError),
     #[error(transparent)]
     Proof(#[from] ProofError),
+}
+
+/// The rules by which a summary follows from entries.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Derivation {
+    /// It trusts the satellite's clock at the period's ends, and takes any logged copy of an order. It shows only that
+    /// the summary in a file of version 1 is unedited.
+    Version1,
+    Current,
 }
 
 /// What a history is derived under.
@@ -87,7 +97,7 @@ impl HistoryDraft {
         entries: &[LoggedEntry],
     ) -> Result<Self, HistoryError> {
         let (anchored, unanchored): (Vec<_>, Vec<_>) = entries.iter().partition(|entry| basis.is_anchored(entry));
-        Self::from_anchored_entries(basis, query, anchored, list_operations(&unanchored))
+        Self::from_anchored_entries(basis, query, anchored, list_operations(&unanchored), Derivation::Current)
     }
 
     fn from_anchored_entries(
@@ -95,9 +105,10 @@ impl HistoryDraft {
         query: HistoryQuery,
         entries: Vec<&LoggedEntry>,
         other_operations: Vec<LoggedOperation>,
+        derivation: Derivation,
     ) -> Result<Self, HistoryError> {
         let operations = select_unanchored_operations(basis, &list_operations(&entries), other_operations);
-        Selection::derive_draft(basis, query, entries, &operations)
+        Selection::derive_draft(basis, query, entries, &operations, derivation)
     }
 }
 
@@ -169,7 +180,10 @@ impl HistoryProof {
     }
 
     pub fn from_json(text: &str) -> Result<Self, HistoryError> {
-        let proof: Self = codec::parse_versioned_json(HISTORY_FORMAT_VERSION, text)?;
+        let proof: Self = match codec::parse_versioned_json(1, text) {
+            Err(DecodeError::UnsupportedVersion { .. }) => codec::parse_versioned_json(HISTORY_FORMAT_VERSION, text)?,
+            result => result?,
+        };
         codec::check_json_layout(&proof, text)?;
         Ok(proof)
     }
@@ -178,13 +192,19 @@ impl HistoryProof {
         codec::format_json(self)
     }
 
-    /// Checks that the summary is true. A true summary may still name gaps: see [`HistorySummary::is_complete`].
+    /// Checks that the summary is true, and returns it. A true summary may still name gaps: see
+    /// [`HistorySummary::is_complete`]. That of a file of version 1 is returned with the gaps under the current rules.
     /// `verifier` must have been created from `genesis`.
-    pub fn verify(&self, genesis: &Genesis, verifier: &RootVerifier) -> Result<&HistorySummary, HistoryError> {
+    pub fn verify(&self, genesis: &Genesis, verifier: &RootVerifier) -> Result<HistorySummary, HistoryError> {
         if self.format != FORMAT_NAME {
             return Err(HistoryError::WrongFormat(self.format.clone()));
         }
-        codec::check_version(self.format_version, HISTORY_FORMAT_VERSION)?;
+        let derivation = if self.format_version == 1 {
+            Derivation::Version1
+        } else {
+            codec::check_version(self.format_version, HISTORY_FORMAT_VERSION)?;
+            Derivation::Current
+        };
         let expected_hash = verifier.get_context().genesis_hash;
         if self.genesis_hash != expected_hash {
             return Err(ProofError::WrongGenesis { genesis_hash: self.genesis_hash, expected_hash }.into());
@@ -195,9 +215,18 @@ impl HistoryProof {
         let entries = self.verify_entries()?;
         let basis = HistoryBasis { genesis, verifier, head: &head };
         let operations = self.unanchored_operations.iter().map(UnanchoredOperation::decode_operation);
-        let anchored = entries.iter().filter(|entry| basis.is_anchored(entry)).collect();
-        let query = self.summary.get_query();
-        let draft = HistoryDraft::from_anchored_entries(basis, query, anchored, operations.collect::<Result<_, _>>()?)?;
+        let operations: Vec<_> = operations.collect::<Result<_, _>>()?;
+        let derive_draft = |derivation| {
+            let anchored = entries.iter().filter(|entry| basis.is_anchored(entry)).collect();
+            HistoryDraft::from_anchored_entries(
+                basis,
+                self.summary.get_query(),
+                anchored,
+                operations.clone(),
+                derivation,
+            )
+        };
+        let draft = derive_draft(derivation)?;
         if draft.unanchored_operations != self.unanchored_operations {
             return Err(HistoryError::UnexpectedOperation);
         }
@@ -206,9 +235,18 @@ impl HistoryProof {
                 return Err(HistoryError::UnexpectedEntry(entry.location));
             }
         }
-        match self.summary.find_difference(&draft.summary) {
-            Some(field) => Err(HistoryError::WrongSummary(field)),
-            None => Ok(&self.summary),
+        if let Some(field) = self.summary.find_difference(&draft.summary) {
+            return Err(HistoryError::WrongSummary(field));
+        }
+        match derivation {
+            Derivation::Current => Ok(draft.summary),
+            Derivation::Version1 => {
+                let current = derive_draft(Derivation::Current)?.summary;
+                if current.is_complete && current.commands != self.summary.commands {
+                    return Err(HistoryError::WrongSummary("commands"));
+                }
+                Ok(HistorySummary { content_hash: self.summary.content_hash, ..current })
+            }
         }
     }
 

@@ -1,7 +1,8 @@
 //! Derives a summary from entries, and records which of them it rests on. The author and the verifier of a file run
 //! the same code: the author on all that it has read, the verifier on what the author selected.
 
-use super::chain::{collect_points, select_points};
+use super::admission::ChainIndex;
+use super::chain::{ChainWindow, collect_points, find_latest_end};
 use super::*;
 use crate::FleetKeys;
 use crate::authorization::{Authorization, LoggedCopy};
@@ -13,11 +14,14 @@ pub(super) struct Selection<'a> {
     keys: FleetKeys<'a>,
     satellite: NodeId,
     period: RangeInclusive<MissionTime>,
+    derivation: Derivation,
+    chain: ChainIndex<'a>,
     /// In order of time.
     entries: &'a [&'a LoggedEntry],
     /// The leaf hash of each entry that the summary rests on.
     evidence: BTreeMap<EntryLocation, Hash>,
     gaps: Vec<HistoryGap>,
+    adjacent_runs: Vec<AdjacentRun>,
 }
 
 impl<'a> Selection<'a> {
@@ -26,6 +30,7 @@ impl<'a> Selection<'a> {
         mut query: HistoryQuery,
         mut entries: Vec<&LoggedEntry>,
         unanchored_operations: &[LoggedOperation],
+        derivation: Derivation,
     ) -> Result<HistoryDraft, HistoryError> {
         let mut committees = basis.head.list_committees(basis.genesis);
         if committees.all(|committee| committee.get_satellite_keys(query.satellite).is_none()) {
@@ -39,7 +44,7 @@ impl<'a> Selection<'a> {
         entries.dedup_by_key(|entry| entry.location);
         // The summary must follow from the selected entries alone, so the selection is repeated until it is stable.
         loop {
-            let draft = select_evidence(basis, query, &entries, unanchored_operations);
+            let draft = select_evidence(basis, query, &entries, unanchored_operations, derivation);
             if draft.locations.len() == entries.len() {
                 return Ok(draft);
             }
@@ -69,19 +74,33 @@ impl<'a> Selection<'a> {
         }
     }
 
-    /// Adds the chain and its gaps, and returns the distinct executions in the period.
-    fn add_chain(&mut self, points: &[chain::LoggedPoint<'a>]) -> Vec<&'a Outcome> {
-        let points = select_points(self.keys, self.satellite, points, &self.period);
-        let report = check_chain(points.iter().map(|logged| logged.point), self.period.clone());
+    /// Adds the chain and its gaps, and returns the distinct executions in the period, each with the hash of its link.
+    fn add_chain(&mut self, points: &[chain::LoggedPoint<'a>]) -> Vec<(&'a Outcome, Option<Hash>)> {
+        let is_current = self.derivation == Derivation::Current;
+        let window = ChainWindow::select_points(self.keys, self.satellite, points, &self.period, self.derivation);
+        let mut report = check_chain(window.points.iter().map(|logged| logged.point), self.period.clone());
+        if let Some(last) = report.unproven_periods.last_mut()
+            && last.cause == UnprovenCause::AfterLastPoint
+            && is_current
+        {
+            last.from = last.from.min(window.last_credible_time);
+        }
         let mut chained_executions = Vec::new();
         let mut known_outcomes = BTreeSet::new();
-        for logged in &points {
+        for logged in &window.points {
             self.add_evidence(logged.entry);
-            for outcome in
-                self.list_executions(logged.entry).filter(|outcome| logged.is_event_in(outcome.time, &self.period))
-            {
-                let is_new = known_outcomes.insert(outcome);
-                chained_executions.extend(is_new.then_some(outcome));
+            for outcome in self.list_executions(logged.entry) {
+                let is_dated_within = logged.is_event_in(outcome.time, &self.period);
+                let may_be_within = is_dated_within || (is_current && logged.may_be_in(outcome, &self.period));
+                if !may_be_within || !known_outcomes.insert(outcome) {
+                    continue;
+                }
+                if is_dated_within || !window.is_clock_confirmed(logged.point.boot) {
+                    chained_executions.push((outcome, Some(logged.point.hash)));
+                } else {
+                    let Outcome { command: id, kind, time, .. } = *outcome;
+                    self.adjacent_runs.push(AdjacentRun { id, outcome: kind, time });
+                }
             }
         }
         // Where the chain proves nothing, outcomes from before the satellite kept a chain are listed.
@@ -93,7 +112,7 @@ impl<'a> Selection<'a> {
             {
                 self.add_evidence(entry);
                 known_outcomes.insert(outcome);
-                executions.push(outcome);
+                executions.push((outcome, None));
             }
         }
         executions.extend(chained_executions);
@@ -116,17 +135,41 @@ impl<'a> Selection<'a> {
             .filter(move |outcome| outcome.satellite == satellite && is_execution(outcome))
     }
 
-    /// `copies` has those of the ledgers, and then those of the satellite in chain order.
-    fn add_order(&mut self, outcome: &Outcome, copies: &[LoggedCopy<'_>]) -> Option<OrderRecord> {
+    /// Returns the copy that the satellite held at `outcome`, which is in the link with `link_hash`, and adds its evidence.
+    fn add_admission(
+        &mut self,
+        outcome: &Outcome,
+        link_hash: Option<Hash>,
+        copies: &[LoggedCopy<'a>],
+    ) -> Option<LoggedCopy<'a>> {
         let command = outcome.command;
+        let list_times =
+            |copy: &LoggedCopy<'_>| copy.command.order.extensions.issued_at.into_iter().chain([copy.logged_at]);
+        let issued_at = copies.iter().flat_map(list_times).min();
+        if let Some((hash, issued_at)) = link_hash.zip(issued_at).filter(|_| self.derivation == Derivation::Current) {
+            let is_selected = |entry: &LoggedEntry| self.evidence.contains_key(&entry.location);
+            if let Some(admission) = self.chain.find_admission(command, issued_at, hash, is_selected) {
+                admission.evidence.into_iter().for_each(|entry| self.add_evidence(entry));
+                return admission.copy;
+            }
+            self.gaps.push(HistoryGap::MissingAdmission { command });
+        }
         let precedes_outcome = |copy: &&LoggedCopy<'_>| {
             copy.entry.leaf.entry.find_outcome(command).is_some_and(|reported| reported.time <= outcome.time)
         };
-        let admitted = copies.iter().rfind(precedes_outcome);
+        copies.iter().rfind(precedes_outcome).copied().inspect(|copy| self.add_evidence(copy.entry))
+    }
+
+    /// `copies` has those of the ledgers, and then those of the satellite in chain order.
+    fn add_order(
+        &mut self,
+        outcome: &Outcome,
+        link_hash: Option<Hash>,
+        copies: &[LoggedCopy<'a>],
+    ) -> Option<OrderRecord> {
+        let command = outcome.command;
+        let admitted = self.add_admission(outcome, link_hash, copies);
         let selected = self.keys.select_admitted_copy(copies, admitted.map(|copy| copy.command), outcome.time);
-        if let Some(copy) = admitted {
-            self.add_evidence(copy.entry);
-        }
         if selected.is_none_or(|(copy, _)| copy.claimed_location.is_some()) {
             self.gaps.push(HistoryGap::MissingOrder { command });
         }
@@ -152,6 +195,7 @@ fn select_evidence(
     query: HistoryQuery,
     entries: &[&LoggedEntry],
     unanchored_operations: &[LoggedOperation],
+    derivation: Derivation,
 ) -> HistoryDraft {
     let HistoryQuery { satellite, from, to } = query;
     let operations: Vec<_> =
@@ -167,8 +211,7 @@ fn select_evidence(
     let from =
         from.or_else(|| find_chain_start(keys, &points, entries).filter(|start| to.is_none_or(|to| *start <= to)));
     let from = from.unwrap_or(MissionTime::ZERO);
-    let last_proven_ms = points.last().map_or(0, |logged| logged.get_event_time().0.saturating_sub(1));
-    let to = to.unwrap_or(from.max(MissionTime(last_proven_ms)));
+    let to = to.unwrap_or_else(|| from.max(find_latest_end(&points).unwrap_or(MissionTime::ZERO)));
     // The link of an event in the period must not pass for the first point after it.
     for logged in points.iter_mut().filter(|logged| logged.has_event_in(&(from..=to))) {
         logged.point.time = logged.point.time.min(to);
@@ -182,21 +225,39 @@ fn select_evidence(
         }
     }
 
-    let mut selection =
-        Selection { keys, satellite, period: from..=to, entries, evidence: BTreeMap::new(), gaps: Vec::new() };
+    let mut selection = Selection {
+        keys,
+        satellite,
+        period: from..=to,
+        derivation,
+        chain: ChainIndex::new(&points),
+        entries,
+        evidence: BTreeMap::new(),
+        gaps: Vec::new(),
+        adjacent_runs: Vec::new(),
+    };
     let mut commands = Vec::new();
-    for outcome @ &Outcome { command: id, kind, time, .. } in selection.add_chain(&points) {
-        let record = selection.add_order(outcome, copies.get(&id).map_or(&[], Vec::as_slice));
+    for (outcome @ &Outcome { command: id, kind, time, .. }, link_hash) in selection.add_chain(&points) {
+        let record = selection.add_order(outcome, link_hash, copies.get(&id).map_or(&[], Vec::as_slice));
         commands.push(ExecutedCommand { id, outcome: kind, time, record });
     }
     selection.add_governance(&operations);
 
-    let Selection { evidence, gaps, .. } = selection;
+    let Selection { evidence, gaps, adjacent_runs, .. } = selection;
     let mut content_hash = codec::hash_value("orbital/1/command-history", &(satellite, from, to, &evidence));
     for LoggedOperation { logged_at, governance } in unanchored_operations {
         content_hash = codec::hash_value("orbital/1/command-history-operation", &(content_hash, logged_at, governance));
     }
-    let summary = HistorySummary { satellite, from, to, is_complete: gaps.is_empty(), gaps, commands, content_hash };
+    let summary = HistorySummary {
+        satellite,
+        from,
+        to,
+        is_complete: gaps.is_empty(),
+        gaps,
+        commands,
+        adjacent_runs,
+        content_hash,
+    };
     let unanchored_operations = unanchored_operations.iter().map(UnanchoredOperation::from_operation).collect();
     HistoryDraft { summary, locations: evidence.into_keys().collect(), unanchored_operations }
 }

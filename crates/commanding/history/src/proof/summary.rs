@@ -11,7 +11,7 @@ pub struct HistoryQuery {
     pub satellite: NodeId,
     /// `None`: from just after the first link of the satellite's chain, or from 0 if anything is known to precede that.
     pub from: Option<MissionTime>,
-    /// `None`: until just before the satellite's newest root-final statement.
+    /// `None`: until just before the satellite's newest root-final statement whose signing time the ground bounds.
     pub to: Option<MissionTime>,
 }
 
@@ -42,6 +42,10 @@ pub struct HistorySummary {
     pub gaps: Vec<HistoryGap>,
     /// Every command that ran or may have run, in the order in which the satellite reported them.
     pub commands: Vec<ExecutedCommand>,
+    /// The runs that only the satellite's clock places outside the period. Its heads in the file show that clock as
+    /// correct; otherwise these runs are in `commands`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub adjacent_runs: Vec<AdjacentRun>,
     /// Covers the satellite, the period and the entries, so it identifies the file's content in a citation.
     pub content_hash: Hash,
 }
@@ -53,12 +57,13 @@ impl HistorySummary {
 
     /// Returns the name of the first field that differs from `expected`, which answers the same query.
     pub(super) fn find_difference(&self, expected: &Self) -> Option<&'static str> {
-        let Self { satellite: _, from: _, to: _, is_complete, gaps, commands, content_hash } = expected;
+        let Self { satellite: _, from: _, to: _, is_complete, gaps, commands, adjacent_runs, content_hash } = expected;
         assert_eq!(self.get_query(), expected.get_query());
         let comparisons = [
             ("gaps", self.gaps == *gaps),
             ("is_complete", self.is_complete == *is_complete),
             ("commands", self.commands == *commands),
+            ("adjacent_runs", self.adjacent_runs == *adjacent_runs),
             ("content_hash", self.content_hash == *content_hash),
         ];
         comparisons.into_iter().find_map(|(field, is_equal)| (!is_equal).then_some(field))
@@ -76,6 +81,16 @@ pub struct ExecutedCommand {
     pub time: MissionTime,
     /// `None` only with the gap [`HistoryGap::MissingOrder`].
     pub record: Option<OrderRecord>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AdjacentRun {
+    pub id: CommandId,
+    pub outcome: OutcomeKind,
+    /// The time by the satellite's clock.
+    #[serde(rename = "time_ms")]
+    pub time: MissionTime,
 }
 
 /// An order as it was logged, judged under the registry of its time.
@@ -112,6 +127,10 @@ pub enum HistoryGap {
     MissingAuthorization {
         command: CommandId,
     },
+    /// A link between the admission of this command and its run is absent, so the run may rest on other signatures.
+    MissingAdmission {
+        command: CommandId,
+    },
     /// The governance entries do not lead from genesis to the head's registry.
     MissingGovernance {},
 }
@@ -136,7 +155,9 @@ impl HistoryGap {
                     UnprovenCause::Branch => "the outcome chain has branched",
                     UnprovenCause::Restart => "the satellite restarted, and cannot show that its disk was current",
                     UnprovenCause::NewIncarnation => "the satellite lost its disk",
-                    UnprovenCause::AfterLastPoint => "the file has no later root-final statement of the satellite",
+                    UnprovenCause::AfterLastPoint => {
+                        "the file has no root-final statement that the satellite has provably signed later"
+                    }
                 };
                 write!(
                     formatter,
@@ -156,6 +177,12 @@ impl HistoryGap {
             }
             Self::MissingAuthorization { command } => {
                 write!(formatter, "command {command} lacks a valid signature that its class needs")
+            }
+            Self::MissingAdmission { command } => {
+                write!(
+                    formatter,
+                    "the file does not prove which signatures of command {command} the satellite admitted"
+                )
             }
             Self::MissingGovernance {} => {
                 write!(

@@ -198,7 +198,7 @@ impl Ledger {
 
     /// Verifies a file from genesis alone.
     pub fn verify_json(&self, text: &str) -> Result<HistorySummary, HistoryError> {
-        HistoryProof::from_json(text)?.verify(&self.fleet.genesis, &self.fleet.create_verifier()).cloned()
+        HistoryProof::from_json(text)?.verify(&self.fleet.genesis, &self.fleet.create_verifier())
     }
 
     /// Finalizes the logs, and returns the verified summary from `from` on.

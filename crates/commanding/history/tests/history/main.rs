@@ -1,5 +1,6 @@
 //! Reports and history proofs, from logs that the tests write entry by entry.
 
+mod clock_faults;
 mod conflicts;
 mod groups;
 mod images;

@@ -20,7 +20,7 @@ fn create_history() -> (Ledger, HistoryProof) {
     ledger.finalize_logs();
     let proof = ledger.prove_history(query, &ledger.entries);
     let summary = ledger.verify_json(&proof.to_json()).unwrap();
-    assert_eq!((summary.is_complete, summary.commands.len(), proof.entries.len()), (true, 2, 10));
+    assert_eq!((summary.is_complete, summary.commands.len(), proof.entries.len()), (true, 2, 11));
     (ledger, proof)
 }
 
@@ -120,6 +120,13 @@ fn verify_file_of_version_1() {
     let mut ledger = Ledger::new();
     ledger.fleet =
         orbital_fixtures::TestFleet::create_stand_in(&FleetSpec { format: FleetFormat::V3, ..FleetSpec::new(7, 2) });
-    let summary = ledger.verify_json(include_str!("version_1.json")).unwrap();
-    assert_eq!((summary.is_complete, summary.commands.len()), (true, 2));
+    let text = include_str!("version_1.json");
+    let stated = HistoryProof::from_json(text).unwrap().summary;
+    let summary = ledger.verify_json(text).unwrap();
+    assert_eq!((stated.is_complete, stated.commands.len()), (true, 2));
+    assert_eq!((&summary.commands, summary.content_hash), (&stated.commands, stated.content_hash));
+    // The file ends with a link, which a fast clock can have signed before further runs.
+    assert!(matches!(summary.gaps[..], [HistoryGap::UnprovenPeriod { cause: UnprovenCause::AfterLastPoint, .. }]));
+    let mutations = list_mutations(&serde_json::from_str(text).unwrap());
+    assert!(mutations.iter().all(|(_, file)| ledger.verify_json(&file.to_string()).is_err()));
 }
