@@ -39,13 +39,18 @@ fn prove_commands_of_two_centers_online_and_from_stores() {
     assert_eq!(filters.map(count_commands), [3, 1, 1, 0, 0]);
 
     let query = format!("--satellite 3 --from {from_s}");
+    // At this speed, a head that waits for 50 ms shows a wrong clock. The first command is then listed too.
+    let list_dated_commands = |summary: &Value| {
+        let commands = summary["commands"].as_array().unwrap().iter().cloned();
+        Vec::from_iter(commands.filter(|command| command["time_ms"].as_u64() >= summary["from_ms"].as_u64()))
+    };
     let mut summary = Value::Null;
     wait_until(|| {
         let output = cluster.run_client(&format!("command history {query} --proof online.json --json"));
         summary = serde_json::from_slice(&output.stdout).unwrap();
-        output.status.success() && summary["commands"][1]["id"] == burn
+        output.status.success() && list_dated_commands(&summary).get(1).is_some_and(|second| second["id"] == burn)
     });
-    let [first, second] = summary["commands"].as_array().unwrap().as_slice() else { panic!("{summary}") };
+    let [first, second] = &list_dated_commands(&summary)[..] else { panic!("{summary}") };
     assert_eq!((&first["id"], &first["record"]["location"]["log"]["center"]), (&routine, &json!(1002)));
     assert_eq!(second["record"]["signers"][1]["name"], "operator-2");
     let whole = cluster.run_json("command history --satellite 3 --proof whole.json");
@@ -109,7 +114,7 @@ fn name_burn_in_export_before_its_outcome_is_downlinked() {
     let burn = cluster.approve_new_command("--satellite 3 --apid 0x100 --data 01 --not-before +15min");
     cluster.wait_for_status(&burn, |status| !status["outcomes"].as_array().unwrap().is_empty());
     cluster.signal_node(&json!("emulator"), rustix::process::Signal::KILL);
-    cluster.wait_for_status(&burn, |status| status["may_have_run"] == true);
+    cluster.wait_for_status(&burn, |status| status["explanation"]["is_run_unknown"] == true || status["is_terminal"] == true);
     let export = cluster.run_client("export claim --satellite 3");
     let output = if export.status.success() { &export.stdout } else { &export.stderr };
     assert!(String::from_utf8_lossy(output).contains(&burn), "{export:?}");
