@@ -596,7 +596,7 @@ class Client:
             if rival["satellite"] != satellite:
                 raise ValueError(f"command {rival_id} is for satellite {rival['satellite']}, expected {satellite}")
             link = permission["group"]
-            order |= {"group": link, "needs_approver": True}
+            order |= {"group": link, "needs_approver": True, "predecessor": predecessor or rival["predecessor"]}
             is_expected = link["rivals"][0]["id"] == rival_id and link["is_alternative"] == (replaces is None)
             require(is_expected and _is_in_group(order, rival), f"the server drafted another group: {link}")
         if attachments:

@@ -179,6 +179,20 @@ fn refuse_campaign_that_cannot_be_on_board_between_two_uplinks() {
 }
 
 #[test]
+fn name_open_commands_when_a_campaign_identifier_cancels_only_one() {
+    let cluster = TestCluster::start_cluster(super::ALL_NODES);
+    let text = "name = 'raise'\nsatellites = '1-3'\n[[step]]\npacket = '1100c000000001'\nexecute_at = '+40h'\n";
+    cluster.write_file("campaign.toml", text);
+    let id = cluster.run_json("campaign issue campaign.toml")["id"].as_str().unwrap().to_owned();
+    cluster.run_json(&format!("campaign approve {id} --as operator-2"));
+    let output = cluster.run_client(&format!("command cancel {id} --wait --json"));
+    let result: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(result["open_commands"].as_array().unwrap().len(), 2);
+    assert!(get_error(output).contains(&format!("orbital campaign cancel {id}")));
+    assert_eq!(cluster.run_json(&format!("command cancel {id} --wait --single"))["result"], "cancelled");
+}
+
+#[test]
 fn execute_routine_campaign_as_sequences_without_its_cancelled_command() {
     let cluster = TestCluster::start_cluster(ALL_NODES);
     let format_step = |index: u8, fields: &str| format!("[[step]]\npacket = \"1010c000000101{index:02x}\"\n{fields}\n");

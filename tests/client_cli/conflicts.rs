@@ -40,3 +40,33 @@ fn show_conflict_and_conjunction_and_approve_only_with_consent() {
             .contains("64001 bytes")
     );
 }
+
+#[test]
+fn find_conflict_of_stopped_center_at_its_mirror() {
+    let cluster = TestCluster::create_with_passes(2);
+    get_stdout(cluster.run_orbital("cluster up --only validator,gateway"));
+    let burn = "--satellite 3 --apid 0x100 --data 01 --valid-for 25d --tolerance 1d";
+    let first = cluster.run_json(&format!("command issue {burn} --execute-at +20d"))["id"].as_str().unwrap().to_owned();
+    cluster.run_json(&format!("command approve {first} --as operator-2 --center 1002"));
+    let issue_burn = |time| cluster.run_json(&format!("command issue {burn} --execute-at {time}"))["id"].clone();
+    let [overlapping, separate] = ["+20d", "+10d"].map(issue_burn);
+    let is_mirrored = || {
+        get_stdout(cluster.run_orbital("cluster down"));
+        get_stdout(cluster.run_orbital("cluster up --only validator-1001,gateway-1001"));
+        let is_mirrored = cluster.run_json(&format!("command status {first}"))["is_authorized"] == true;
+        if !is_mirrored {
+            get_stdout(cluster.run_orbital("cluster down"));
+            get_stdout(cluster.run_orbital("cluster up --only validator,gateway"));
+            // The mirror reads the log while the lookup runs.
+            cluster.run_json(&format!("command status {first}"));
+        }
+        is_mirrored
+    };
+    assert!(orbital_cluster::wait_until(std::time::Duration::from_secs(120), is_mirrored));
+    let approve_burn = |id: &serde_json::Value| {
+        cluster.run_client(&format!("command approve {} --as operator-2", id.as_str().unwrap()))
+    };
+    let error = get_error(approve_burn(&overlapping));
+    assert!(error.contains(&first) && error.contains("--allow-conflicts"), "{error}");
+    get_stdout(approve_burn(&separate));
+}

@@ -41,6 +41,13 @@ fn run_one_command_of_each_group_and_prove_which() {
     let output = cluster.run_client(&format!("command cancel {replacement}"));
     assert!(String::from_utf8_lossy(&output.stderr).contains(&format!("{original} is replaced")), "{output:?}");
 
+    let predecessor = approve_burn("--satellite 4 --execute-at +30h");
+    let successor = approve_burn(&format!("--satellite 4 --execute-at +40h --after {predecessor}"));
+    let issue_options = format!("command issue --satellite 4 --apid 0x100 --data 02 --replaces {successor}");
+    let replacement = cluster.run_json(&format!("{issue_options} --execute-at +35h"));
+    assert_eq!(replacement["command"]["order"]["predecessor"], predecessor.as_str());
+    assert!(get_error(cluster.run_client(&format!("{issue_options} --execute-at +20h"))).contains("could never run"));
+
     let start = std::time::Instant::now();
     let text = loop {
         cluster.run_client("command history --satellite 2 --proof history.json");

@@ -68,7 +68,7 @@ pub struct IssueArguments {
     /// How long after --execute-at the command may still start; later it ends as missed [default: 60s].
     #[arg(long, requires = "execute_at", value_name = "DURATION", value_parser = orbital_contact_plan::parse_duration)]
     tolerance: Option<Duration>,
-    /// Execute only after this command has been executed or forwarded.
+    /// Execute only after this command has been executed or forwarded [default: the predecessor of --replaces or --alternative-to].
     #[arg(long, value_name = "ID", value_parser = parse_hash)]
     after: Option<CommandId>,
     /// Run instead of this command, if the new one is on board before that starts. At most one of them runs. It needs an approver.
@@ -136,9 +136,11 @@ pub async fn issue_command(session: &ClientSession, arguments: IssueArguments) -
     order.predecessor = arguments.after;
     if let Some(id) = arguments.replaces.or(arguments.alternative_to) {
         let is_alternative = arguments.alternative_to.is_some();
-        let link = session.client.draft_group_link(session.center, id, is_alternative, session.get_time()?).await;
+        let result =
+            session.client.join_group(session.center, &mut order, id, is_alternative, session.get_time()?).await;
         let verb = if is_alternative { "add an alternative to" } else { "replace" };
-        order.set_group_link(link.with_context(|| format!("cannot {verb} command {id}"))?);
+        result.with_context(|| format!("cannot {verb} command {id}"))?;
+        eprintln!("note: if it runs instead of command {id}, the successors of that one end as predecessor-failed");
     } else if arguments.on_selection {
         order.set_group_link(GroupLink::for_first_alternative());
     }

@@ -8,6 +8,7 @@ mod history;
 mod images;
 mod issue;
 mod later_runs;
+mod remaining;
 mod report;
 mod request;
 mod status;
@@ -51,7 +52,13 @@ enum Action {
     /// Ask the satellite not to execute a command. That holds only once the satellite has signed the cancellation.
     ///
     /// A hazardous command is cancelled by one of its own signers, or by two people who each run this.
-    Cancel(TrackArguments),
+    Cancel {
+        #[command(flatten)]
+        track: TrackArguments,
+        /// A campaign has the identifier of its last command. Exit 0 once that one is cancelled, although others can still run.
+        #[arg(long)]
+        single: bool,
+    },
     /// Release a command that its satellite holds after a restart. First check in telemetry that it has not run.
     ///
     /// A hazardous command needs two people who each run this.
@@ -133,7 +140,7 @@ pub fn run_command(Arguments { action, client }: Arguments) -> anyhow::Result<()
             session.finish_logged_order("command", track, report_command(session, track).await)
         }
         Action::Countersign(arguments) => countersign::countersign_commands(session, arguments).await,
-        Action::Cancel(arguments) => cancel_command(session, arguments).await,
+        Action::Cancel { track, single } => cancel_command(session, track, single).await,
         Action::Confirm(arguments) => confirm_command(session, arguments).await,
         Action::Select { track, none } => select_command(session, track, none).await,
         Action::Upload { files, name_options } => upload::upload_file(session, &files, &name_options).await,

@@ -1,5 +1,6 @@
 //! `orbital command cancel`, `confirm` and `select`: requests about an earlier command.
 
+use super::remaining::RemainingCommands;
 use super::status::{report_command, wait_for_outcome};
 use super::{CommandView, TrackArguments};
 use crate::commands::client_session::{ClientSession, describe_unread_status};
@@ -7,33 +8,40 @@ use anyhow::{Context, ensure};
 use orbital_client::{ClientError, CommandRefusal, CommandStage};
 use orbital_protocol::{CommandId, OutcomeKind, Role};
 
+/// `is_single`: an identifier that is also that of a campaign means only its last command.
 pub async fn cancel_command(
     session: &ClientSession,
     TrackArguments { id, wait }: TrackArguments,
+    is_single: bool,
 ) -> anyhow::Result<()> {
     require_signer_role(session)?;
     let report = session.client.get_command_report(session.center, id).await?;
     if report.get_terminal_outcome() == Some(OutcomeKind::Cancelled) {
-        return session.print_result(&serde_json::json!({"id": id, "result": "cancelled"}), "cancelled");
+        let remaining = RemainingCommands::fetch_commands(session, &report, is_single).await?;
+        return remaining.print_result(
+            session,
+            serde_json::json!({"id": id, "result": "cancelled"}),
+            "cancelled".into(),
+        );
     }
     let submitter = session.client.open_submitter(session.center);
-    let (cancellation, _) =
-        session.await_receipt(&submitter, submitter.cancel_command(&report, session.get_time()?)).await?;
-    if let Some(warning) = report.describe_replaced_member() {
-        eprintln!("warning: {warning}");
+    let result = session.await_receipt(&submitter, submitter.cancel_command(&report, session.get_time()?)).await;
+    if result.is_err() {
+        RemainingCommands::fetch_commands(session, &report, is_single).await?.print_warnings();
     }
+    let (cancellation, _) = result?;
     let instruction =
         format!("you did not sign this hazardous command, so an approver must also run `orbital command cancel {id}`");
     let describe_failure = || describe_unread_status("cancellation", cancellation);
     let mut stage = follow_request(session, cancellation, wait, &instruction).await.with_context(describe_failure)?;
+    let needs_new_report = wait && (report.group.is_some() || !matches!(stage, CommandStage::Reported(_)));
+    let report = match needs_new_report {
+        true => session.client.get_command_report(session.center, id).await.with_context(describe_failure)?,
+        false => report,
+    };
     // The command can end before the satellite answers this cancellation, for example by another one.
     if wait && !matches!(stage, CommandStage::Reported(_)) {
-        let kind = session
-            .client
-            .get_command_report(session.center, id)
-            .await
-            .with_context(describe_failure)?
-            .get_terminal_outcome();
+        let kind = report.get_terminal_outcome();
         stage = kind.map_or(stage, |kind| CommandStage::Reported(kind.derive_cancellation_outcome()));
     }
     let (result, explanation) = match stage {
@@ -53,7 +61,12 @@ pub async fn cancel_command(
         stage => ("not-cancelled", format!("the cancellation ended as {stage}")),
     };
     let text = format!("{result}: {explanation}\n  command       {id}\n  cancellation  {cancellation}");
-    session.print_result(&serde_json::json!({"id": id, "result": result, "cancellation": cancellation}), text)?;
+    let remaining = RemainingCommands::fetch_commands(session, &report, is_single).await?;
+    remaining.print_result(
+        session,
+        serde_json::json!({"id": id, "result": result, "cancellation": cancellation}),
+        text,
+    )?;
     ensure!(matches!(result, "requested" | "cancelled"), "command {id} was not cancelled");
     Ok(())
 }

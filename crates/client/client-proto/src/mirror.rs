@@ -261,7 +261,7 @@ impl Client {
         }
     }
 
-    async fn query_mirror<T, Attempt>(
+    pub(crate) async fn query_mirror<T, Attempt>(
         &self,
         query: Query,
         log: LogId,

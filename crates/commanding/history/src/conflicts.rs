@@ -16,6 +16,9 @@ pub struct Conflicts {
     pub details: Vec<Conflict>,
     /// Whether a center was unread, or the list was cut.
     pub may_have_more_conflicts: bool,
+    /// A center whose commands were read neither from its validators nor from a mirror.
+    #[serde(skip)]
+    pub unlisted_center: Option<NodeId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -82,6 +85,7 @@ impl<'a> ConflictFinder<'a> {
             ids: others.iter().map(|report| report.id).collect(),
             may_have_more_conflicts: is_cut || !self.is_complete,
             details: others.into_iter().map(create_conflict).collect(),
+            unlisted_center: None,
         }
     }
 }
@@ -90,11 +94,19 @@ impl Conflicts {
     /// Fails if the approval of `command`, whose conflicts these are, needs explicit consent.
     pub fn check_approval(&self, command: CommandId) -> Result<(), CommandRefusal> {
         let others = Vec::from_iter(self.details.iter().filter(|other| other.needs_consent).map(|other| other.id));
-        if others.is_empty() { Ok(()) } else { Err(CommandRefusal::Conflict { command, others }) }
+        if !others.is_empty() {
+            return Err(CommandRefusal::Conflict { command, others });
+        }
+        self.unlisted_center.map_or(Ok(()), |center| Err(CommandRefusal::ConflictsUnknown { command, center }))
     }
 }
 
 impl CommandReport {
+    /// Returns whether an approval releases it, for the first time or after a void one, so that its conflicts need consent.
+    pub fn needs_conflict_check(&self, now: MissionTime) -> bool {
+        self.can_conflict(now) && !(self.release.was_approved && self.release.has_valid_copy)
+    }
+
     /// Returns whether it is hazardous, and can still start or be approved.
     pub fn can_conflict(&self, now: MissionTime) -> bool {
         let (stage, is_terminal) = self.get_stage_at(now);

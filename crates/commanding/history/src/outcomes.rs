@@ -105,6 +105,11 @@ impl<'a> OutcomeSequence<'a> {
         outcomes.into_iter().cloned().collect()
     }
 
+    /// Lists the boots that have signed an outcome.
+    pub fn list_boots(&self) -> Vec<BootId> {
+        self.0.iter().filter_map(|boot| boot.boot).collect()
+    }
+
     /// Lists the boots that may still hold the command, with the likeliest last. A clock can be behind and an entry can
     /// be late, so a hold is excluded only by a boot that follows it by both, and that has released the command.
     pub fn list_holding_boots(&self) -> Vec<BootId> {

@@ -171,16 +171,14 @@ impl SignedCommand {
 
     /// Returns whether an operator and a different approver have signed, of whom neither is limited to routine commands.
     pub fn has_two_signers(&self, context: &CryptoContext, registry: &Registry) -> bool {
-        let signers =
-            self.list_valid_signers(context, registry).filter(|(id, _)| registry.permits_hazardous_orders(*id));
-        has_operator_and_approver(&Vec::from_iter(signers.map(|(_, principal)| principal)))
+        self.has_signers_among(|id| registry.permits_hazardous_orders(id), true, context, registry)
     }
 
     /// Returns whether the signers of this authorized cancellation may cancel `target`. Any operator may cancel a routine
     /// command. A hazardous one needs its owner, one of its own signers, or two people. Nobody may cancel a cancellation
     /// or confirmation.
     pub fn may_cancel(&self, target: &SignedCommand, context: &CryptoContext, registry: &Registry) -> bool {
-        if target.order.action.is_control() {
+        if target.order.action.is_control() || !self.has_limits_to_end(&target.order, context, registry) {
             return false;
         }
         if matches!(self.order.action, CommandAction::CancelCommands { .. }) {
@@ -190,6 +188,27 @@ impl SignedCommand {
         !target.order.needs_two_signers(registry)
             || self.may_cancel_unseen(context, registry)
             || self.list_valid_signers(context, registry).any(|(id, _)| is_target_signer(id))
+    }
+
+    /// Returns whether this authorized cancellation or decision has the signers that it needs, without those whose limits keep
+    /// them from ending `target`. The order itself does not show the class or the window of `target` in every case.
+    pub fn has_limits_to_end(&self, target: &CommandOrder, context: &CryptoContext, registry: &Registry) -> bool {
+        let is_permitted = |id| registry.check_cancellation_limits(id, target).is_ok();
+        self.signatures.iter().all(|(id, _)| is_permitted(*id))
+            || self.has_signers_among(is_permitted, self.order.extensions.needs_approver, context, registry)
+    }
+
+    fn has_signers_among(
+        &self,
+        is_permitted: impl Fn(PrincipalId) -> bool,
+        needs_approver: bool,
+        context: &CryptoContext,
+        registry: &Registry,
+    ) -> bool {
+        let signers = self.list_valid_signers(context, registry).filter(|(id, _)| is_permitted(*id));
+        let signers = Vec::from_iter(signers.map(|(_, principal)| principal));
+        signers.iter().any(|signer| signer.roles.contains(&Role::Operator))
+            && (!needs_approver || has_operator_and_approver(&signers))
     }
 
     /// Returns whether [`Self::may_cancel`] holds for each target, without any data but this cancellation.
@@ -203,6 +222,10 @@ impl SignedCommand {
         match (&self.order.action, target) {
             (action, Some(target)) if action.is_cancellation() => self.may_cancel(target, context, registry),
             (action, None) if action.is_cancellation() => self.may_cancel_unseen(context, registry),
+            (_, Some(target)) if registry.get_format() >= FleetFormat::V5 => {
+                let is_permitted = |id| registry.check_confirmation_limits(id, &target.order).is_ok();
+                self.has_signers_among(is_permitted, target.order.needs_two_signers(registry), context, registry)
+            }
             (_, Some(target)) if !target.order.needs_two_signers(registry) => true,
             _ => self.has_two_signers(context, registry),
         }

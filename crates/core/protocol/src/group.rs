@@ -84,6 +84,21 @@ impl CommandOrder {
         self.extensions.group.as_ref().map_or(&[], |link| &link.rivals)
     }
 
+    /// Lists the first command and the rivals, which may repeat it.
+    pub fn list_named_members(&self) -> impl Iterator<Item = &GroupMember> {
+        self.extensions.group.iter().flat_map(|link| link.first.iter().chain(&link.rivals))
+    }
+
+    /// Returns whether the order is a replacement or a selection.
+    pub fn is_decision(&self) -> bool {
+        matches!(self.get_group_role(), GroupRole::Replacement | GroupRole::Selection)
+    }
+
+    /// Returns when the order must be on board at the latest to keep a rival from starting.
+    pub fn find_first_rival_time(&self) -> Option<MissionTime> {
+        self.list_rivals().iter().map(|rival| rival.runnable_from).min()
+    }
+
     /// Lists the commands under which an index finds this order: those that it cancels or confirms, and its group.
     pub fn list_related_ids(&self) -> Vec<CommandId> {
         self.list_target_ids().into_iter().chain(self.get_group_id()).collect()

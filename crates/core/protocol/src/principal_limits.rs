@@ -40,19 +40,48 @@ impl Registry {
         if limits.satellites.as_ref().is_some_and(|satellites| !satellites.contains(&order.satellite)) {
             return Err(LimitError::Satellite { principal, satellite: order.satellite });
         }
+        // From format 5 on, the command that a confirmation names decides; see `check_confirmation_limits`.
+        let is_judged_by_target = order.compute_confirmed_id().is_some() && self.get_format() >= FleetFormat::V5;
         // A control order does not show the class of its target. Only one for a hazardous target needs two signers.
         let order_class = if order.action.is_control() {
-            order.needs_two_signers(self).then_some(CommandClass::Hazardous)
+            (order.needs_two_signers(self) && !is_judged_by_target).then_some(CommandClass::Hazardous)
         } else {
             Some(self.hazard_table.classify_action(&order.action))
         };
-        if let Some(class) = limits.class.filter(|class| order_class.is_some_and(|other| other != *class)) {
+        // A group link can end the other members, and does not show their classes.
+        let link_class = order.extensions.group.as_ref().map(|_| CommandClass::Hazardous);
+        let mut classes = order_class.into_iter().chain(link_class);
+        if let Some(class) = limits.class.filter(|class| classes.any(|other| other != *class)) {
             return Err(LimitError::Class { principal, class });
         }
         // A cancellation has the windows of its targets, and must reach each that was open before the expiry.
         let target_times = order.list_cancellation_targets().into_iter().map(|target| target.not_before);
-        let time = target_times.max().unwrap_or(order.get_start_deadline());
-        match limits.expires_at {
+        let own_time = if is_judged_by_target { order.not_before } else { order.get_start_deadline() };
+        self.check_signed_time(principal, target_times.max().unwrap_or(own_time))
+    }
+
+    /// Fails if the limits of `principal` keep it from ending `target`, by a cancellation or by a decision of its group.
+    pub fn check_cancellation_limits(&self, principal: PrincipalId, target: &CommandOrder) -> Result<(), LimitError> {
+        self.check_target_class(principal, target)?;
+        self.check_signed_time(principal, target.not_before)
+    }
+
+    /// Fails if the limits of `principal` keep it from confirming `target`.
+    pub fn check_confirmation_limits(&self, principal: PrincipalId, target: &CommandOrder) -> Result<(), LimitError> {
+        self.check_target_class(principal, target)?;
+        self.check_signed_time(principal, target.get_start_deadline())
+    }
+
+    fn check_target_class(&self, principal: PrincipalId, target: &CommandOrder) -> Result<(), LimitError> {
+        let is_hazardous = self.hazard_table.classify_action(&target.action) == CommandClass::Hazardous;
+        if is_hazardous && !self.permits_hazardous_orders(principal) {
+            return Err(LimitError::Class { principal, class: CommandClass::Routine });
+        }
+        Ok(())
+    }
+
+    fn check_signed_time(&self, principal: PrincipalId, time: MissionTime) -> Result<(), LimitError> {
+        match self.get_principal_limits(principal).and_then(|limits| limits.expires_at) {
             Some(expires_at) if time > expires_at => Err(LimitError::Window { principal, expires_at, time }),
             _ => Ok(()),
         }

@@ -95,3 +95,48 @@ fn keep_limits_across_revocation_and_follow_newest_draft() {
     assert_eq!(apply_action(3, GovernanceAction::RevokePrincipal { id: APPROVER }), Some(limits));
     assert_eq!(apply_action(4, set_limits(PrincipalLimits::default())), None);
 }
+
+#[test]
+fn keep_routine_principal_from_ending_burn_by_group_link_or_as_its_owner() {
+    let fleet = create_fleet(APPROVER, PrincipalLimits { class: Some(CommandClass::Routine), ..Default::default() });
+    let (context, registry) = (&fleet.context, &fleet.genesis.registry);
+    let mut burn = TestFleet::create_order(NodeId(1), BURN_APID, 1);
+    burn.extensions.owner = Some(APPROVER);
+    let first = GroupMember::from_order(&burn);
+    for is_alternative in [false, true] {
+        let mut member = TestFleet::create_order(NodeId(1), HOUSEKEEPING_APID, 2);
+        member.set_group_link(GroupLink { first: Some(first), revision: 1, is_alternative, rivals: vec![first] });
+        assert_eq!(authorize_order(&fleet, member, &BOTH), Err(CommandError::MissingApprover));
+    }
+    let target = fleet.sign_command(burn.clone(), &[]);
+    let entries = CommandOrder::create_cancellations([1; 16], NodeId(1), vec![CancellationTarget::from_order(&burn)]);
+    for order in entries.into_iter().chain([burn.create_cancellation([1; 16])]) {
+        assert!(!fleet.sign_command(order, &[APPROVER]).may_cancel(&target, context, registry));
+    }
+}
+
+#[test]
+fn let_limited_principal_confirm_only_what_it_could_sign() {
+    let burn = TestFleet::create_order(NodeId(1), BURN_APID, 1);
+    let expires_at = burn.not_before.add_ms(2 * DEFAULT_TOLERANCE_MS);
+    let time_burn = |delay_ms| CommandOrder { execute_at: Some(burn.not_before.add_ms(delay_ms)), ..burn.clone() };
+    let mut staged = TestFleet::create_order(NodeId(1), HOUSEKEEPING_APID, 2);
+    staged.set_prerequisites(&[Prerequisite { satellite: NodeId(2), command: CommandId::default() }]);
+    let expiring = PrincipalLimits { expires_at: Some(expires_at), ..Default::default() };
+    let routine = PrincipalLimits { class: Some(CommandClass::Routine), ..Default::default() };
+    for (limits, order, expected) in [
+        (&expiring, time_burn(DEFAULT_TOLERANCE_MS), true),
+        (&expiring, time_burn(DEFAULT_TOLERANCE_MS + 1), false),
+        (&routine, staged, true),
+        (&routine, burn.clone(), false),
+    ] {
+        let fleet = create_fleet(APPROVER, limits.clone());
+        let (context, registry) = (&fleet.context, &fleet.genesis.registry);
+        let target = fleet.sign_command(order.clone(), &BOTH);
+        let class = registry.hazard_table.classify_action(&order.action);
+        let confirmation = fleet.sign_command(order.create_confirmation([1; 16], BootId([0; 16]), class), &BOTH);
+        let is_effective = confirmation.authorize(context, registry).is_ok()
+            && confirmation.has_authority_over(Some(&target), context, registry);
+        assert_eq!((target.authorize(context, registry).is_ok(), is_effective), (expected, expected), "{order:?}");
+    }
+}

@@ -52,6 +52,21 @@ impl Client {
         Ok(registry.check_principal_limits(self.get_principal()?, order).map_err(CommandRefusal::from)?)
     }
 
+    /// Makes `order` a replacement of command `id`, or an alternative to it. Without a predecessor, it gets that of `id`.
+    pub async fn join_group(
+        &self,
+        center: NodeId,
+        order: &mut CommandOrder,
+        id: CommandId,
+        is_alternative: bool,
+        now: MissionTime,
+    ) -> Result<(), ClientError> {
+        let (link, predecessor) = self.draft_member(center, id, is_alternative, now).await?;
+        order.predecessor = order.predecessor.or(predecessor);
+        order.set_group_link(link);
+        Ok(())
+    }
+
     /// Returns the link for [`CommandOrder::set_group_link`] of an order that replaces command `id`, or is an alternative to it.
     pub async fn draft_group_link(
         &self,
@@ -60,15 +75,32 @@ impl Client {
         is_alternative: bool,
         now: MissionTime,
     ) -> Result<GroupLink, ClientError> {
+        Ok(self.draft_member(center, id, is_alternative, now).await?.0)
+    }
+
+    /// Also returns the predecessor of command `id`.
+    async fn draft_member(
+        &self,
+        center: NodeId,
+        id: CommandId,
+        is_alternative: bool,
+        now: MissionTime,
+    ) -> Result<(GroupLink, Option<CommandId>), ClientError> {
         let (report, signer) =
             futures::try_join!(self.get_command_report(center, id), self.fetch_signer_context(center, now))?;
-        Ok(signer.draft_group_link(&report, is_alternative)?)
+        Ok((signer.draft_group_link(&report, is_alternative)?, report.command.order.predecessor))
     }
 
     /// Checks an order before it is signed, for an issue and for a dry run alike: its limits, and its predecessor and
     /// its group if those are found in time. The predecessor of a campaign's command is issued with it.
     pub async fn check_new_order(&self, center: NodeId, order: &CommandOrder) -> Result<(), ClientError> {
-        SignedCommand::create_unsigned(order.clone()).check_limits(&self.get_session().get_head().state.registry)?;
+        let registry = &self.get_session().get_head().state.registry;
+        SignedCommand::create_unsigned(order.clone()).check_limits(registry)?;
+        let max_lead_ms = registry.parameters.max_command_validity_ms;
+        let is_late = order.extensions.issued_at.is_some_and(|time| order.not_before.get_ms_since(time) > max_lead_ms);
+        if is_late && order.get_group_id().is_some() {
+            return Err(CommandRefusal::WindowTooLate(max_lead_ms).into());
+        }
         if let (Some(id), None) = (order.predecessor, &order.extensions.campaign)
             && let Ok(predecessor) = self.limit_optional_read(center, self.get_command_report(center, id)).await
         {

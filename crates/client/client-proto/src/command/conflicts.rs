@@ -1,33 +1,54 @@
 //! Finds the open hazardous commands that can overlap an order, at every center.
 
 use super::report::CONCURRENT_LOOKUP_COUNT;
-use crate::{Client, ClientError, CommandReport, CommandScope};
+use crate::channel::Channel;
+use crate::listing::fetch_locations;
+use crate::query::{Agreement, Query};
+use crate::{Client, ClientError, CommandReport, CommandScope, ProvenEntry};
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
-use orbital_history::{ConflictFinder, Conflicts, MAX_CONFLICT_COUNT};
-use orbital_protocol::ledger::{OverlapQuery, Request};
+use orbital_history::{ConflictFinder, Conflicts, LoggedEntry, MAX_CONFLICT_COUNT};
+use orbital_protocol::ledger::{OverlapQuery, Refusal, Request};
 use orbital_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 /// Validators of format 3 may have no index of open orders, so their logs are read for at most this long.
 const LOG_READ_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// The open hazardous commands that overlap some orders.
+struct OverlappingReports {
+    reports: Vec<CommandReport>,
+    is_complete: bool,
+    /// See [`Conflicts::unlisted_center`].
+    unlisted_center: Option<NodeId>,
+}
+
+/// The copies that one center has logged, and that overlap one query.
+struct OverlappingCopies {
+    entries: Vec<ProvenEntry>,
+    /// False if the list was cut, or is that of a mirror, which can lack the newest entries.
+    is_complete: bool,
+}
+
 impl Client {
     /// Returns the conflicts of each of `orders`, which are hazardous, and open or drafts. A center that does not answer sets
-    /// [`Conflicts::may_have_more_conflicts`].
+    /// [`Conflicts::may_have_more_conflicts`], and is read from a mirror.
     pub async fn find_conflicts(&self, center: NodeId, orders: &[&CommandOrder], now: MissionTime) -> Vec<Conflicts> {
         if orders.is_empty() {
             return Vec::new();
         }
-        let (reports, is_complete) = if self.get_session().get_head().state.registry.get_format() < FleetFormat::V4 {
-            let follower = self.follow_selected_commands(CommandScope::OpenAt(now));
-            let unread_logs = follower.read_logs(LOG_READ_TIMEOUT).await;
-            (follower.list_reports(None, &unread_logs).await, unread_logs.is_empty())
-        } else {
-            self.fetch_overlapping_reports(center, orders).await
-        };
+        let OverlappingReports { reports, is_complete, unlisted_center } =
+            if self.get_session().get_head().state.registry.get_format() < FleetFormat::V4 {
+                let follower = self.follow_selected_commands(CommandScope::OpenAt(now));
+                let unread_logs = follower.read_logs(LOG_READ_TIMEOUT).await;
+                let reports = follower.list_reports(None, &unread_logs).await;
+                OverlappingReports { reports, is_complete: unread_logs.is_empty(), unlisted_center: None }
+            } else {
+                self.fetch_overlapping_reports(center, orders).await
+            };
         let finder = ConflictFinder::new(&reports, now, is_complete);
-        orders.iter().map(|order| finder.find_conflicts(order)).collect()
+        orders.iter().map(|order| Conflicts { unlisted_center, ..finder.find_conflicts(order) }).collect()
     }
 
     /// Fails if the approval of one of `reports` needs explicit consent. Call it before an approval that has none.
@@ -37,15 +58,25 @@ impl Client {
         reports: &[CommandReport],
         now: MissionTime,
     ) -> Result<(), ClientError> {
-        let reports =
-            Vec::from_iter(reports.iter().filter(|report| report.can_conflict(now) && !report.was_approved()));
-        let orders = Vec::from_iter(reports.iter().map(|report| &report.command.order));
-        let results = self.find_conflicts(center, &orders, now).await;
-        Ok(reports.iter().zip(results).try_for_each(|(report, conflicts)| conflicts.check_approval(report.id))?)
+        let reports = reports.iter().filter(|report| report.needs_conflict_check(now));
+        self.check_order_conflicts(center, &Vec::from_iter(reports.map(|report| &report.command.order)), now).await
     }
 
-    /// Also returns whether the reports include every open hazardous command that overlaps one of `orders`.
-    async fn fetch_overlapping_reports(&self, center: NodeId, orders: &[&CommandOrder]) -> (Vec<CommandReport>, bool) {
+    /// Like [`Self::check_conflicts`], for orders whose reports have [`CommandReport::needs_conflict_check`].
+    pub async fn check_order_conflicts(
+        &self,
+        center: NodeId,
+        orders: &[&CommandOrder],
+        now: MissionTime,
+    ) -> Result<(), ClientError> {
+        let results = self.find_conflicts(center, orders, now).await;
+        Ok(orders
+            .iter()
+            .zip(results)
+            .try_for_each(|(order, conflicts)| conflicts.check_approval(order.compute_id()))?)
+    }
+
+    async fn fetch_overlapping_reports(&self, center: NodeId, orders: &[&CommandOrder]) -> OverlappingReports {
         let mut queries = BTreeMap::<_, OverlapQuery>::new();
         for order in orders {
             let own = OverlapQuery::from_order(order);
@@ -54,49 +85,82 @@ impl Client {
         }
         let queries = &Vec::from_iter(queries.into_values());
         let query_center = |other: NodeId| async move {
-            let list_commands = |query| self.limit_optional_read(other, self.list_overlapping_commands(other, query));
-            stream::iter(queries.clone())
-                .map(list_commands)
-                .buffered(CONCURRENT_LOOKUP_COUNT)
-                .try_collect::<Vec<_>>()
-                .await
+            let list_copies = |query| async move {
+                let listing = self.list_overlapping_copies(other, query);
+                match if other == center { listing.await } else { self.limit_optional_read(other, listing).await } {
+                    Err(_) if other != center => Box::pin(self.list_mirrored_copies(center, other, query)).await,
+                    result => result,
+                }
+            };
+            let lists = stream::iter(queries.clone()).map(list_copies).buffered(CONCURRENT_LOOKUP_COUNT);
+            (other, lists.try_collect::<Vec<_>>().await)
         };
-        let results = join_all(self.list_centers().into_iter().map(query_center)).await;
-        let mut is_complete =
-            results.iter().all(|result| result.as_ref().is_ok_and(|lists| lists.iter().all(|list| list.1)));
+        let registry = &self.get_session().get_head().state.registry;
+        let mut found = OverlappingReports { reports: Vec::new(), is_complete: true, unlisted_center: None };
         let own_ids = BTreeSet::from_iter(orders.iter().map(|order| order.compute_id()));
-        let mut signature_counts = BTreeMap::<_, usize>::new();
-        for (id, count) in results.into_iter().flatten().flatten().flat_map(|(commands, _)| commands) {
-            let max_count = signature_counts.entry(id).or_default();
-            *max_count = count.max(*max_count);
-        }
-        let mut ids = Vec::from_iter(signature_counts.keys().copied().filter(|id| !own_ids.contains(id)));
-        ids.sort_by_key(|id| std::cmp::Reverse(signature_counts[id]));
-        let max_count = MAX_CONFLICT_COUNT * queries.len();
-        is_complete &= ids.len() <= max_count;
-        ids.truncate(max_count);
-        match self.list_reports(center, &ids).await {
-            Ok(reports) => {
-                is_complete &= reports.len() == ids.len();
-                (reports, is_complete)
+        let mut copies = BTreeMap::<_, Vec<LoggedEntry>>::new();
+        for (other, result) in join_all(self.list_centers().into_iter().map(query_center)).await {
+            found.is_complete &= result.as_ref().is_ok_and(|lists| lists.iter().all(|list| list.is_complete));
+            // A retired center may be lost for good, and without a WAN no other center can be expected to answer.
+            let is_required = other == center || (registry.parameters.has_wan && !registry.is_center_retired(other));
+            found.unlisted_center = found.unlisted_center.or((result.is_err() && is_required).then_some(other));
+            for proven in result.into_iter().flatten().flat_map(|list| list.entries) {
+                let id = proven.entry.leaf.entry.get_order().map(CommandOrder::compute_id);
+                if let Some(id) = id.filter(|id| !own_ids.contains(id)) {
+                    copies.entry(id).or_default().push(proven.entry.into());
+                }
             }
-            Err(_) => (Vec::new(), false),
         }
+        let count_signatures = |entry: &LoggedEntry| Some(entry.leaf.entry.get_command()?.signatures.len());
+        let mut copies = Vec::from_iter(copies);
+        copies.sort_by_key(|(_, entries)| std::cmp::Reverse(entries.iter().filter_map(count_signatures).max()));
+        let max_count = MAX_CONFLICT_COUNT * queries.len();
+        found.is_complete &= copies.len() <= max_count;
+        let (ids, entries): (Vec<_>, Vec<_>) = copies.into_iter().take(max_count).unzip();
+        found.reports = self.list_reports(center, &ids, entries.concat()).await.unwrap_or_default();
+        if found.reports.len() != ids.len() {
+            found.is_complete = false;
+            found.unlisted_center.get_or_insert(center);
+        }
+        found
     }
 
-    /// Lists each copy's command and number of signatures, and returns whether the list is whole.
-    async fn list_overlapping_commands(
+    async fn list_overlapping_copies(
         &self,
         center: NodeId,
         query: OverlapQuery,
-    ) -> Result<(Vec<(CommandId, usize)>, bool), ClientError> {
-        let is_expected =
-            |_: &EntryLocation, leaf: &Leaf| leaf.entry.get_order().is_some_and(|order| query.overlaps_order(order));
+    ) -> Result<OverlappingCopies, ClientError> {
+        let is_expected = |_: &EntryLocation, leaf: &Leaf| overlaps_leaf(query, leaf);
         let log = self.get_session().get_current_log(center)?;
         let listing = self.collect_entries(log, Request::FindOverlappingOrders(query), is_expected).await?;
-        let commands = listing.entries.iter().filter_map(|(_, proven)| proven.entry.leaf.entry.get_command());
-        let copies = Vec::from_iter(commands.map(|command| (command.order.compute_id(), command.signatures.len())));
-        let is_whole = !listing.has_unproven_entry && copies.len() < OverlapQuery::MAX_COPY_COUNT;
-        Ok((copies, is_whole))
+        if listing.has_unproven_entry {
+            return Err(Refusal::Unavailable.into());
+        }
+        let entries = Vec::from_iter(listing.entries.into_iter().map(|(_, proven)| proven));
+        let is_mirrored = self.get_session().list_mirrored_logs().contains(&log);
+        Ok(OverlappingCopies { is_complete: !is_mirrored && entries.len() < OverlapQuery::MAX_COPY_COUNT, entries })
     }
+
+    /// Reads the copy that `mirror` keeps of the logs of `center`. Unlike a lookup, it returns an empty list too.
+    async fn list_mirrored_copies(
+        &self,
+        mirror: NodeId,
+        center: NodeId,
+        query: OverlapQuery,
+    ) -> Result<OverlappingCopies, ClientError> {
+        let log = self.get_session().get_current_log(center)?;
+        let fetch_entries = |channel: Arc<Channel>| async move {
+            let locations = fetch_locations(&channel, log, &Request::FindOverlappingOrders(query)).await?;
+            let entries = stream::iter(locations).map(|location| self.fetch_entry(channel.clone(), location, None));
+            entries.buffered(CONCURRENT_LOOKUP_COUNT).try_collect::<Vec<_>>().await
+        };
+        let request = Query { spans_epochs: true, ..Query::new(log, Agreement::Quorum) };
+        let lists = self.limit_optional_read(mirror, self.query_mirror(request, log, mirror, fetch_entries)).await?;
+        let entries = lists.into_iter().flatten().filter(|proven| overlaps_leaf(query, &proven.entry.leaf));
+        Ok(OverlappingCopies { entries: entries.collect(), is_complete: false })
+    }
+}
+
+fn overlaps_leaf(query: OverlapQuery, leaf: &Leaf) -> bool {
+    leaf.entry.get_order().is_some_and(|order| query.overlaps_order(order))
 }

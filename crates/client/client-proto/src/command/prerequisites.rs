@@ -27,7 +27,7 @@ impl Client {
             }
             ids.truncate(max_count - reports.len());
             start_index = reports.len();
-            let result = self.limit_optional_read(center, Box::pin(self.list_reports(center, &ids))).await;
+            let result = self.limit_optional_read(center, Box::pin(self.list_reports(center, &ids, Vec::new()))).await;
             reports.extend(result.unwrap_or_default().into_iter().map(Cow::Owned));
         }
         (sort_topologically(reports), unread_ids)

@@ -32,17 +32,20 @@ impl Client {
         lookup.get_report(id)
     }
 
-    /// Does what [`Self::get_command_report`] does for each of `ids`, and omits those that it does not find.
+    /// Does what [`Self::get_command_report`] does for each of `ids`, and omits those that it does not find. The reports
+    /// include the verified `known_entries`, even if their center does not answer.
     pub(super) async fn list_reports(
         &self,
         center: NodeId,
         ids: &[CommandId],
+        known_entries: Vec<LoggedEntry>,
     ) -> Result<Vec<CommandReport>, ClientError> {
         if ids.is_empty() {
             return Ok(Vec::new());
         }
         let mut lookup = Lookup::new(self, center)?;
         lookup.add_commands(ids).await?;
+        known_entries.into_iter().for_each(|entry| lookup.catalog.add_entry(entry));
         lookup.derive_reports(ids).await?;
         Ok(ids.iter().filter_map(|id| lookup.get_report(*id).ok()).collect())
     }

@@ -166,6 +166,7 @@ impl CommandReport {
             },
             outcome_log: OutcomeLog {
                 holding_boots,
+                signing_boots: sequence.list_boots(),
                 unapproved_outcome_time: first_outcome_time.filter(|_| is_unreleased && has_only_refusals),
                 terminal_outcome_logged_at: (statements.authentic.iter())
                     .find(|entry| entry.leaf.entry.find_outcome(id).is_some_and(|outcome| outcome.kind.is_terminal()))

@@ -28,6 +28,8 @@ pub struct GroupOrder {
     /// By the satellite's clock.
     #[serde(skip)]
     last_outcome_time: Option<MissionTime>,
+    #[serde(skip)]
+    signing_boots: Vec<BootId>,
     /// Operators have confirmed it after the time of its terminal outcome, which a lost disk then had. Another disk may have run it.
     #[serde(skip)]
     is_confirmed_after_end: bool,
@@ -54,6 +56,7 @@ impl GroupOrder {
             },
             was_deliverable: report.release.was_deliverable,
             last_outcome_time: report.outcomes.last().map(|outcome| outcome.time),
+            signing_boots: report.outcome_log.signing_boots.clone(),
             is_confirmed_after_end: false,
         }
     }
@@ -90,12 +93,12 @@ impl GroupOrder {
         if self.role == GroupRole::Selection { self.choice } else { Some(self.get_id()) }
     }
 
-    /// Returns whether it may have run by `now`, and the target has signed nothing about it since `time`.
-    pub(crate) fn is_unreported_since(&self, time: MissionTime, now: MissionTime) -> bool {
+    /// Returns whether it may have run by `now`, and `boot` of the target may not know of it.
+    pub(crate) fn is_unreported_by(&self, boot: BootId, now: MissionTime) -> bool {
         self.was_deliverable
             && self.get_order().get_start_time() <= now
             && (self.is_confirmed_after_end
-                || (self.get_terminal_outcome().is_none() && self.last_outcome_time < Some(time)))
+                || (self.get_terminal_outcome().is_none() && !self.signing_boots.contains(&boot)))
     }
 }
 
@@ -184,6 +187,25 @@ impl CommandReport {
             decision.revision > order.get_group_revision()
                 && decision.get_chosen_member() != Some(self.id)
                 && (decision.role == GroupRole::Selection || !is_unselected)
+        })
+    }
+
+    /// Lists the other commands of its group that are approved, and that have not ended by `now`.
+    pub fn list_open_members(&self, now: MissionTime) -> Vec<CommandId> {
+        let has_started = self.group.as_ref().is_some_and(|group| group.find_started_member().is_some());
+        let is_open = |member: &&GroupOrder| member.is_open() && now <= member.get_order().get_start_deadline();
+        self.list_other_members().filter(is_open).filter(|_| !has_started).map(GroupOrder::get_id).collect()
+    }
+
+    /// Returns a warning for a cancellation of this command, if other commands of its group can still run.
+    pub fn describe_open_members(&self, now: MissionTime) -> Option<String> {
+        let names = Vec::from_iter(self.list_open_members(now).iter().map(CommandId::to_string));
+        (!names.is_empty()).then(|| {
+            format!(
+                "Another command of its group can still run: {}. To end them all, select none of the group (`orbital command select {} --none`).",
+                names.join(", "),
+                self.id
+            )
         })
     }
 

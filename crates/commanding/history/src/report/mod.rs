@@ -132,6 +132,7 @@ pub(crate) struct CancellationAuthority {
 pub(crate) struct OutcomeLog {
     /// The candidates for `held_boot`, with the likeliest last.
     pub holding_boots: Vec<BootId>,
+    pub signing_boots: Vec<BootId>,
     /// Set if its approval is absent or orphaned, and its target has only signed that it did not run: when that was first logged.
     pub unapproved_outcome_time: Option<MissionTime>,
     pub terminal_outcome_logged_at: Option<MissionTime>,

@@ -11,6 +11,7 @@ impl SignerContext {
         let (first, revision) = self.check_open_group(report)?;
         check_not_finished(report)?;
         let order = &report.command.order;
+        check_not_staged(report.id, order)?;
         if !is_alternative && order.get_group_role() == GroupRole::Alternative && !report.has_selection() {
             return Err(CommandRefusal::UnselectedAlternative(report.id));
         }
@@ -24,6 +25,7 @@ impl SignerContext {
                 cause: CommandError::TooManyRivals(rivals.len()),
             });
         }
+        self.check_member_limits(report, revision)?;
         let rivals = rivals.into_iter().map(GroupMember::from_order).collect();
         Ok(GroupLink { first: Some(first), revision, is_alternative, rivals })
     }
@@ -44,9 +46,14 @@ impl SignerContext {
         }
         report.check_choice(choice, self.now)?;
         let members = group.list_members().filter(|member| choice.is_none_or(|choice| choice == member.get_id()));
-        let approved = members.filter(|member| member.request.is_authorized).map(GroupOrder::get_order);
-        let last = approved.max_by_key(|order| order.not_after).unwrap_or(&report.command.order);
-        let order = last.create_selection([0; 16], first, revision, choice);
+        let approved = members.filter(|member| member.request.is_authorized && member.get_terminal_outcome().is_none());
+        let last = approved.map(GroupOrder::get_order).max_by_key(|order| order.get_start_deadline());
+        let last = last.unwrap_or(&report.command.order);
+        // It has no effect after the last start time of its members, and a later end could exceed a signer's expiry.
+        let not_after = last.get_start_deadline().max(last.not_before.add_ms(1));
+        let order = CommandOrder { not_after, ..last.create_selection([0; 16], first, revision, choice) };
+        self.check_limits(&order)?;
+        self.check_decision_limits(report, &order)?;
         let mut requests = group.orders.iter().map(|other| std::slice::from_ref(&other.request));
         let request = requests.find_map(|request| self.find_approvable_request(request, order.clone()));
         if request.is_none() {
@@ -92,13 +99,28 @@ impl SignerContext {
         Ok(())
     }
 
-    /// The gate cannot wait for a member that it has lost with its disk, so that must be on board again first.
-    pub(super) fn check_group_confirmation(&self, report: &CommandReport) -> Result<(), CommandRefusal> {
+    /// Fails if `order`, which is new or that of `report`, can end a member of the group of `report` that the principal may not cancel.
+    pub(super) fn check_decision_limits(
+        &self,
+        report: &CommandReport,
+        order: &CommandOrder,
+    ) -> Result<(), CommandRefusal> {
+        self.check_member_limits(report, order.get_group_revision())
+    }
+
+    fn check_member_limits(&self, report: &CommandReport, revision: u32) -> Result<(), CommandRefusal> {
+        // A voided member can be approved again.
+        let is_open = |member: &&GroupOrder| member.request.is_authorized && member.get_terminal_outcome().is_none();
+        let others = report.list_other_members().filter(is_open).map(GroupOrder::get_order);
+        let own = Some(&report.command.order).filter(|_| report.get_terminal_outcome().is_none());
+        let mut members = others.chain(own).filter(|member| member.get_group_revision() < revision);
+        Ok(members.try_for_each(|member| self.state.registry.check_cancellation_limits(self.principal, member))?)
+    }
+
+    /// The gate cannot wait for a member that it has lost with its disk, so that must be on board `boot` first.
+    pub(super) fn check_group_confirmation(&self, report: &CommandReport, boot: BootId) -> Result<(), CommandRefusal> {
         check_not_started(report)?;
-        let holds = report.outcomes.iter().filter(|outcome| outcome.kind == OutcomeKind::Held);
-        let hold_time = holds.map(|outcome| outcome.time).max().unwrap_or_default();
-        let mut members = report.list_other_members();
-        match members.find(|member| member.is_unreported_since(hold_time, self.now) && !is_held(member)) {
+        match report.list_other_members().find(|member| member.is_unreported_by(boot, self.now)) {
             Some(member) => Err(CommandRefusal::MemberUnreported { command: report.id, member: member.get_id() }),
             None => Ok(()),
         }
@@ -166,7 +188,8 @@ impl CommandReport {
         }
     }
 
-    /// Checks that the link of `order` describes the orders of this report's group as they were logged. The gate relies on that.
+    /// Checks that the link of `order` describes the orders of this report's group as they were logged, which the gate relies on,
+    /// and that `order` omits neither their stage nor the predecessor of the one that it names.
     pub fn check_group_link(&self, order: &CommandOrder) -> Result<(), CommandRefusal> {
         let Some(link) = &order.extensions.group else { return Ok(()) };
         let known_orders = self.list_other_members().map(|member| (member.get_id(), member.get_order()));
@@ -182,13 +205,23 @@ impl CommandReport {
             if claims.any(is_false) {
                 return Err(CommandRefusal::FalseGroupLink(id));
             }
+            if is_first && !order.action.is_control() {
+                check_not_staged(id, known)?;
+            }
+            let is_named = link.rivals.first().or(link.first.as_ref()).is_some_and(|member| member.id == id);
+            if let Some(predecessor) = known.predecessor.filter(|_| is_named && !order.action.is_control())
+                && order.predecessor.is_none()
+            {
+                return Err(CommandRefusal::PredecessorOmitted { member: id, predecessor });
+            }
         }
         Ok(())
     }
 }
 
-fn is_held(member: &GroupOrder) -> bool {
-    member.request.stage == CommandStage::Reported(OutcomeKind::Held)
+/// An order with a group link can have no prerequisites, so it would skip the stage of `member`.
+fn check_not_staged(id: CommandId, member: &CommandOrder) -> Result<(), CommandRefusal> {
+    if member.list_prerequisites().is_empty() { Ok(()) } else { Err(CommandRefusal::Staged(id)) }
 }
 
 fn check_not_started(report: &CommandReport) -> Result<(), CommandRefusal> {

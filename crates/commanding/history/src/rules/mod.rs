@@ -41,6 +41,7 @@ impl SignerContext {
             return Ok(Permission { effect, report, request: None });
         }
         self.check_second_signature(report)?;
+        self.check_decision_limits(report, order)?;
         if order.extensions.campaign.is_some() {
             return Err(CommandRefusal::PartOfCampaign(report.id));
         }
@@ -69,13 +70,14 @@ impl SignerContext {
     pub fn check_cancellation<'a>(&self, report: &'a CommandReport) -> Result<Permission<'a>, CommandRefusal> {
         self.check_cancellable(report)?;
         let order = &report.command.order;
-        let mut cancellation = order.create_cancellation([0; 16]);
-        cancellation.extensions.needs_approver = order.needs_two_signers(&self.state.registry);
-        self.check_limits(&cancellation)?;
         let has_authority = !order.needs_two_signers(&self.state.registry)
             || order.extensions.owner == Some(self.principal)
             || self.is_signer(&report.signers)
             || report.authority.other_copies.iter().any(|(_, signers)| self.is_signer(signers));
+        let mut cancellation = order.create_cancellation([0; 16]);
+        cancellation.extensions.needs_approver = !has_authority;
+        self.check_limits(&cancellation)?;
+        self.state.registry.check_cancellation_limits(self.principal, order)?;
         if has_authority && self.has_role(Role::Operator) {
             return Ok(Permission { effect: SignatureEffect::Cancel, report, request: None });
         }
@@ -210,7 +212,8 @@ impl SignerContext {
         if self.now > report.command.order.get_start_deadline() {
             return Err(CommandRefusal::Expired(report.id));
         }
-        self.check_group_confirmation(report)?;
+        self.check_group_confirmation(report, boot)?;
+        self.state.registry.check_confirmation_limits(self.principal, &report.command.order)?;
         Ok(boot)
     }
 
@@ -249,6 +252,10 @@ impl CommandRequest {
     fn awaits_approval_of(&self, expected: &CommandOrder) -> bool {
         let order = &self.command.order;
         let mut expected = CommandOrder { nonce: order.nonce, ..expected.clone() };
+        if matches!(order.action, CommandAction::Select { .. }) {
+            // A member may have ended since the request, and a longer window changes nothing.
+            (expected.not_before, expected.not_after) = (order.not_before, order.not_after.max(expected.not_after));
+        }
         expected.extensions.needs_approver = true;
         expected.extensions.issued_at = order.extensions.issued_at;
         self.stage == CommandStage::AwaitingApproval && *order == expected
@@ -267,6 +274,11 @@ impl CommandReport {
     pub fn check_successor(&self, successor: &CommandOrder) -> Result<(), CommandRefusal> {
         if !successor.can_follow(&self.command.order) {
             return Err(CommandRefusal::UnknownPredecessor(self.id));
+        }
+        // Such a replacement is never ready, and leaves the old command in force.
+        let is_too_early = successor.get_start_deadline() < self.command.order.get_start_time();
+        if is_too_early && successor.get_group_id().is_some() {
+            return Err(CommandRefusal::BeforePredecessor(self.id));
         }
         Ok(())
     }

@@ -49,9 +49,10 @@ impl fmt::Display for Permission<'_> {
         const CONFIRMATION_NOTE: &str = " If the command ran before the restart, it runs again.";
         const SELECTION_NOTE: &str = " That holds only if the selection arrives before a command of the group starts.";
         let (verb, note) = match self.effect {
-            SignatureEffect::Release if self.report.command.order.get_group_role() == GroupRole::Replacement => {
-                ("releases", " It runs instead of the command that it replaces, if it is on board before that starts.")
-            }
+            SignatureEffect::Release if self.report.command.order.get_group_role() == GroupRole::Replacement => (
+                "releases",
+                " It runs instead of the command that it replaces, if it is on board before that starts. The successors of that command then end as predecessor-failed.",
+            ),
             SignatureEffect::Release if self.report.command.order.get_group_role() == GroupRole::Alternative => {
                 ("releases", " It runs only if two people select it.")
             }
@@ -91,7 +92,16 @@ impl fmt::Display for Permission<'_> {
                 " Its campaign can then never be approved, which stops its other commands ({other_count})."
             )?;
         }
-        if is_cancellation && let Some(warning) = self.report.describe_replaced_member() {
+        if is_cancellation
+            && self.report.release.was_approved
+            && command.order.get_final_campaign_link().is_some_and(|link| link.command_count > 1)
+        {
+            formatter.write_str(" Its identifier is also that of its campaign, whose other commands stay in force.")?;
+        }
+        // A permission has no clock, and a member whose time had passed at this command's issue cannot run.
+        let warnings =
+            [self.report.describe_open_members(self.report.issued_at), self.report.describe_replaced_member()];
+        for warning in warnings.into_iter().flatten().filter(|_| is_cancellation) {
             write!(formatter, " {warning}")?;
         }
         if !is_cancellation && let Some(request) = self.report.find_open_cancellation() {

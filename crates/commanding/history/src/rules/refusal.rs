@@ -59,6 +59,22 @@ pub enum CommandRefusal {
     UnknownPredecessor(CommandId),
     #[error("command {0} is a cancellation, confirmation, selection or recovery command, which no group can hold")]
     NotReplaceable(CommandId),
+    #[error(
+        "command {0} waits for an earlier stage of its rollout, which a replacement or an alternative would skip; cancel it and issue a new rollout"
+    )]
+    Staged(CommandId),
+    #[error(
+        "command {member} runs only after command {predecessor}, so its replacement or alternative needs that or another predecessor"
+    )]
+    PredecessorOmitted { member: CommandId, predecessor: CommandId },
+    #[error(
+        "the order's last start time precedes the first of its predecessor {0}, so it could never run; choose a later time or another predecessor"
+    )]
+    BeforePredecessor(CommandId),
+    #[error(
+        "the window of the replacement or alternative opens more than max_command_validity_ms ({0}) after its issue, and a satellite would not take it until then; set an earlier not_before"
+    )]
+    WindowTooLate(u64),
     #[error("command {0} is an alternative that is not selected; cancel it and add another alternative instead")]
     UnselectedAlternative(CommandId),
     #[error("command {0} has no alternative or replacement, so there is nothing to select")]
@@ -79,6 +95,10 @@ pub enum CommandRefusal {
         if others.len() > 1 { format!(" and {} more", others.len() - 1) } else { String::new() }
     )]
     Conflict { command: CommandId, others: Vec<CommandId> },
+    #[error(
+        "the conflicts of command {command} are unknown, because neither center {center} nor a mirror has listed its commands; try again, or approve with explicit consent"
+    )]
+    ConflictsUnknown { command: CommandId, center: NodeId },
     #[error(transparent)]
     Excess(gateway::ExcessOrder),
     #[error(transparent)]
@@ -105,7 +125,10 @@ impl CommandRefusal {
                 "invalid"
             }
             Self::NotReplaceable(_) | Self::UnselectedAlternative(_) | Self::FalseGroupLink(_) => "invalid",
-            Self::Conflict { .. } => "conflict",
+            Self::Staged(_) | Self::PredecessorOmitted { .. } | Self::BeforePredecessor(_) | Self::WindowTooLate(_) => {
+                "invalid"
+            }
+            Self::Conflict { .. } | Self::ConflictsUnknown { .. } => "conflict",
             Self::NoGroup(_) => "no-group",
             Self::NotApproved(_) => "not-approved",
             Self::Superseded { .. } => "superseded",

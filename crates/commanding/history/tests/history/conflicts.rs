@@ -69,3 +69,13 @@ fn keep_approved_conflict_behind_flood_of_unapproved_ones() {
     assert_eq!((conflicts.ids.len(), conflicts.ids[0]), (MAX_CONFLICT_COUNT, burn.compute_id()));
     assert!(conflicts.may_have_more_conflicts);
 }
+
+#[test]
+fn check_conflicts_again_once_an_approval_is_void() {
+    let mut ledger = Ledger::new();
+    let burn = ledger.log_burn(HOME);
+    assert!(!ledger.create_report(&burn).needs_conflict_check(ledger.now));
+    ledger.apply_governance(GovernanceAction::RevokePrincipal { id: APPROVER });
+    let report = ledger.create_report(&burn);
+    assert!(report.was_approved() && report.needs_conflict_check(ledger.now));
+}

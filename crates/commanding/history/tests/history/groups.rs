@@ -244,3 +244,115 @@ fn update_reports_of_all_members_after_entry_of_one() {
     ledger.log_outcome(&second, OutcomeKind::Executed);
     assert_eq!(ledger.find_obstacle(&first, ledger.now), Some(Obstacle::Preempted(second.compute_id())));
 }
+
+fn limit_operators(ledger: &mut Ledger, limits: PrincipalLimits) {
+    for id in [OPERATOR, APPROVER] {
+        ledger.apply_governance(GovernanceAction::SetPrincipalLimits { id, limits: limits.clone() });
+    }
+}
+
+fn create_staged_order(ledger: &Ledger, apid: u16) -> CommandOrder {
+    let mut order = ledger.create_order(apid);
+    order.set_prerequisites(&[Prerequisite { satellite: NodeId(1), command: CommandId::default() }]);
+    order
+}
+
+#[test]
+fn refuse_confirmation_while_only_an_earlier_boot_holds_another_member() {
+    let mut ledger = Ledger::new();
+    let original = ledger.log_burn(HOME);
+    let replacement = log_member(&mut ledger, &original, false, &[OPERATOR, APPROVER]);
+    ledger.finalize_logs();
+    let find_refusal = |ledger: &Ledger| {
+        let report = ledger.create_report(&original);
+        create_signer(ledger, OPERATOR).check_confirmation(&report).err().map(|refusal| refusal.get_reason())
+    };
+    [&original, &replacement].into_iter().for_each(|order| ledger.log_outcome(order, OutcomeKind::Held));
+    ledger.log_start();
+    ledger.log_outcome(&original, OutcomeKind::Held);
+    assert_eq!(find_refusal(&ledger), Some("member-unreported"));
+    ledger.log_outcome(&replacement, OutcomeKind::Held);
+    assert_eq!(find_refusal(&ledger), None);
+}
+
+#[test]
+fn refuse_member_that_omits_stage_or_predecessor() {
+    let mut ledger = Ledger::new();
+    let staged = create_staged_order(&ledger, BURN_APID);
+    ledger.log_order(HOME, &staged, &[OPERATOR, APPROVER]);
+    let predecessor = Some(ledger.log_burn(HOME).compute_id());
+    let successor = CommandOrder { predecessor, ..ledger.create_order(BURN_APID) };
+    ledger.log_order(HOME, &successor, &[OPERATOR, APPROVER]);
+    for is_alternative in [false, true] {
+        assert_eq!(draft_link(&ledger, &staged, is_alternative), Err("invalid"));
+        for (rival, predecessor, expected) in
+            [(&staged, None, Err("invalid")), (&successor, None, Err("invalid")), (&successor, predecessor, Ok(()))]
+        {
+            let first = GroupMember::from_order(rival);
+            let mut order = CommandOrder { predecessor, ..ledger.create_order(BURN_APID) };
+            order.set_group_link(GroupLink { first: Some(first), revision: 1, is_alternative, rivals: vec![first] });
+            ledger.log_order(HOME, &order, &[OPERATOR]);
+            assert_eq!(check_approval(&ledger, &order), expected);
+        }
+    }
+}
+
+#[test]
+fn refuse_decision_of_principal_that_may_not_cancel_a_member() {
+    let mut ledger = Ledger::new();
+    let template = ledger.create_order(BURN_APID);
+    let expires_at = template.not_after;
+    let not_before = expires_at.add_ms(1);
+    let burn = CommandOrder { not_before, not_after: not_before.add_ms(1_000), ..template };
+    ledger.log_order(HOME, &burn, &[OPERATOR, APPROVER]);
+    let replacement = log_member(&mut ledger, &burn, false, &[OPERATOR]);
+    let limits = PrincipalLimits { expires_at: Some(expires_at), ..Default::default() };
+    ledger.apply_governance(GovernanceAction::SetPrincipalLimits { id: APPROVER, limits });
+    assert_eq!(check_approval(&ledger, &replacement), Err("outside-limits"));
+    let refusal = create_signer(&ledger, APPROVER).draft_group_link(&ledger.create_report(&burn), false).unwrap_err();
+    assert_eq!(refusal.get_reason(), "outside-limits");
+}
+
+#[test]
+fn let_expiring_signers_select_what_they_have_approved() {
+    let mut ledger = Ledger::new();
+    let expires_at = MissionTime(1_000_000);
+    limit_operators(&mut ledger, PrincipalLimits { expires_at: Some(expires_at), ..Default::default() });
+    let create_burn =
+        |ledger: &Ledger| CommandOrder { execute_at: Some(MissionTime(500_000)), ..ledger.create_order(BURN_APID) };
+    let default = create_burn(&ledger);
+    ledger.log_order(HOME, &default, &[OPERATOR, APPROVER]);
+    let mut alternative = create_burn(&ledger);
+    alternative.set_group_link(draft_link(&ledger, &default, true).unwrap());
+    ledger.log_order(HOME, &alternative, &[OPERATOR, APPROVER]);
+    for ends_all in [false, true] {
+        let selection = draft_selection(&ledger, OPERATOR, &alternative, ends_all).unwrap().1;
+        let signed = ledger.fleet.sign_command(selection, &[OPERATOR, APPROVER]);
+        signed.authorize(&ledger.fleet.context, &ledger.head.state.registry).unwrap();
+    }
+}
+
+#[test]
+fn let_routine_signers_cancel_their_routine_rollout() {
+    let mut ledger = Ledger::new();
+    limit_operators(&mut ledger, PrincipalLimits { class: Some(CommandClass::Routine), ..Default::default() });
+    let staged = create_staged_order(&ledger, HOUSEKEEPING_APID);
+    ledger.log_order(HOME, &staged, &[OPERATOR, APPROVER]);
+    let report = ledger.create_report(&staged);
+    for principal in [OPERATOR, APPROVER] {
+        let effect = create_signer(&ledger, principal).check_cancellation(&report).map(|permission| permission.effect);
+        assert_eq!(effect, Ok(SignatureEffect::Cancel));
+    }
+}
+
+#[test]
+fn name_members_that_can_run_after_a_cancellation() {
+    let mut ledger = Ledger::new();
+    let original = ledger.log_burn(HOME);
+    let replacement = log_member(&mut ledger, &original, false, &[OPERATOR, APPROVER]);
+    for (cancelled, other) in [(&original, &replacement), (&replacement, &original)] {
+        let report = ledger.create_report(cancelled);
+        let text = create_signer(&ledger, OPERATOR).check_cancellation(&report).unwrap().to_string();
+        assert!(text.contains(&format!("can still run: {}", other.compute_id())), "{text}");
+    }
+}

@@ -45,7 +45,7 @@ pub(super) async fn get_attachment(
 }
 
 impl SubmissionRequest {
-    /// Fails if the submission has the first approval of a command whose conflicts need consent, and the request has none.
+    /// Fails if the submission has the approval that releases a command whose conflicts need consent, and the request has none.
     pub async fn check_conflicts(&self) -> ApiResult<()> {
         let registry = &self.state.client.get_session().get_head().state.registry;
         let commands = self.signed.submission.entries.iter().filter_map(Entry::get_command);
@@ -55,12 +55,21 @@ impl SubmissionRequest {
         if self.allows_conflicts || orders.is_empty() {
             return Ok(());
         }
+        let now = self.state.clock.get_time();
         let results = find_conflicts(&self.state, &Vec::from_iter(orders.iter().copied().map(Some))).await;
         let catalog = self.state.commands.lock_catalog().await;
-        for (id, conflicts) in orders.iter().map(|order| order.compute_id()).zip(results) {
-            if catalog.get_report(id).is_none_or(|report| !report.was_approved()) {
+        let mut unchecked_orders = Vec::new();
+        for (order, conflicts) in orders.into_iter().zip(results) {
+            let id = order.compute_id();
+            if catalog.get_report(id).is_none_or(|report| report.needs_conflict_check(now)) {
                 conflicts.check_approval(id)?;
+                unchecked_orders.extend(conflicts.may_have_more_conflicts.then_some(order));
             }
+        }
+        drop(catalog);
+        // The catalog may lag, or lack a center. Validators of format 3 have no index that would show more.
+        if registry.get_format() >= FleetFormat::V4 {
+            self.state.client.check_order_conflicts(self.get_center(), &unchecked_orders, now).await?;
         }
         Ok(())
     }

@@ -25,8 +25,8 @@ pub struct Briefing {
 /// Commands of a briefing's recipient.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum CommandList {
-    /// All of which the sender knows a cancellation that its barrier does not cover. The tag of an order that may be void
-    /// follows that of its command.
+    /// All of which the sender knows a cancellation that its barrier does not cover, or a decision that is not on board.
+    /// The tag of such a decision, or of an order that may be void, follows that of its command.
     Cancelled(Vec<Tag>),
     /// Some of which it knows none, because it cannot list the others.
     Uncancelled(Vec<Tag>),
@@ -41,6 +41,8 @@ pub struct BriefingVersion {
     /// The exclusive or of the tags in [`Briefing::open_commands`].
     recovery_digest: u64,
     announcements: Option<(usize, bool)>,
+    /// The sum of the tags of the decisions that it announces.
+    decision_digest: u64,
     /// Unless the cancellations are complete: the number of held commands. The gate may wait for the tag of each.
     restored_count: Option<usize>,
 }
@@ -92,7 +94,9 @@ impl Courier {
         let count_restored = |_| self.bundles.list_target_entries(peer).count();
         let announcements = self.get_announcement_version(peer);
         let recovery_digest = self.list_recovery_commands(peer).fold(0, |digest, (_, tag)| digest ^ tag.0);
+        let decision_tags = self.list_announced_decisions(peer).filter_map(|(_, tag)| tag);
         Some(BriefingVersion {
+            decision_digest: decision_tags.fold(0, |digest, tag| digest.wrapping_add(tag.0)),
             recovery_digest,
             barrier,
             announcements,
@@ -141,6 +145,7 @@ impl Courier {
         let applied = self.list_outcomes(peer).filter(|outcome| outcome.kind == OutcomeKind::Cancelled);
         let mut cancelled = BTreeSet::from_iter(applied.map(|outcome| (outcome.command, None)));
         cancelled.extend(self.list_announced_cancellations(peer));
+        cancelled.extend(self.list_announced_decisions(peer));
         let tags =
             cancelled.iter().flat_map(|(command, order_tag)| [Some(Tag::from_command(peer, *command)), *order_tag]);
         let tags = Vec::from_iter(tags.flatten().take(MAX_TAG_COUNT + 1));

@@ -2,7 +2,7 @@
 
 use super::target_summary::TargetSummary;
 use super::{Share, Tag};
-use crate::gate::get_order;
+use crate::gate::{get_command, get_order};
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use orbital_protocol::*;
@@ -30,7 +30,8 @@ pub struct HeldBundle {
     /// The tag of the order with its valid signers.
     #[borsh(skip)]
     pub copy_tag: Tag,
-    /// The tag by which a peer declines this copy, which the store sets. The only copy of a command goes by the tag of its order.
+    /// The tag by which a peer declines this copy, which the store sets. The only copy of a command goes by the tag of its order,
+    /// unless it is countersigned.
     #[borsh(skip)]
     pub exchange_tag: Tag,
     pub operator: PrincipalId,
@@ -237,7 +238,9 @@ impl BundleStore {
         let bundles = self.bundles.entry(target).or_default();
         let copy_count = bundles.range(get_key_range(command)).count();
         for (_, held) in bundles.range_mut(get_key_range(command)) {
-            let has_own_tag = copy_count > 1 || held.get_order().action.is_control();
+            // A peer that lists the command may lack a countersigned copy.
+            let is_countersigned = get_command(&held.bundle).signatures.len() > 2;
+            let has_own_tag = copy_count > 1 || is_countersigned || held.get_order().action.is_control();
             held.exchange_tag = if has_own_tag { held.copy_tag } else { held.tag };
         }
         if copy_count == 0 {

@@ -14,7 +14,11 @@ use std::sync::Arc;
 impl Courier {
     /// Returns whether this node stores a cancellation with authority over `command`, of which `signed` is a copy.
     pub fn is_cancelled(&self, command: CommandId, signed: &SignedCommand) -> bool {
-        let mut cancellations = self.cancellations.list_for_command(command);
+        let mut cancellations = self.cancellations.list_for_command(command).filter(|held| {
+            let (cancellation, context) = (held.get_command(), self.config.verifier.get_context());
+            self.root.registry.extensions.principal_limits.is_empty()
+                || cancellation.has_limits_to_end(&signed.order, context, &self.resolve_registry(cancellation))
+        });
         // Nobody may cancel a cancellation or a confirmation.
         !signed.order.action.is_control()
             && cancellations.any(|held| held.authority == Authority::Sufficient || self.has_authority(held, signed))

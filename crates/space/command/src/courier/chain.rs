@@ -15,6 +15,8 @@ use std::sync::Arc;
 pub const MAX_CHAIN_BYTES: usize = 8 << 20;
 /// Only root finality frees capacity, and a recovery command may be meant to restore it.
 const RECOVERY_RESERVE_BYTES: usize = MAX_CHAIN_BYTES * 3 / 4;
+/// A replacement or a selection that stays out lets its rival run.
+const DECISION_RESERVE_BYTES: usize = MAX_CHAIN_BYTES / 8;
 /// A smaller link is charged this size, which bounds the number of links.
 pub const MIN_LINK_CHARGE_BYTES: usize = 2048;
 /// See [`super::merged_proofs`].
@@ -144,7 +146,11 @@ impl OutcomeChain {
         self.get_usage(share).has_capacity(share)
     }
 
-    /// No other command is admitted beyond [`MAX_CHAIN_BYTES`], or beyond half of it in one share, so none can use up the reserve.
+    pub fn has_decision_capacity(&mut self, share: Share) -> bool {
+        self.get_usage(share).has_capacity_with_reserve(share, DECISION_RESERVE_BYTES)
+    }
+
+    /// No other command is admitted beyond the reserve of decisions, or beyond half of that limit in one share, so none can use up the reserve.
     pub fn has_recovery_capacity(&mut self, share: Share) -> bool {
         self.get_usage(share).has_capacity_with_reserve(share, RECOVERY_RESERVE_BYTES)
     }

@@ -53,10 +53,11 @@ impl Courier {
     }
 
     /// On its target, an order that waits for its prerequisites is due last, so that its image delays and displaces no other.
+    /// A member of a group is due with its first rival.
     fn get_own_due_time(&self, order: &CommandOrder) -> MissionTime {
         if order.satellite == self.config.node && self.evaluate_prerequisites(order) != PrerequisiteState::Met {
             return order.execute_at.unwrap_or(order.not_after);
         }
-        order.get_start_time()
+        order.get_start_time().min(order.find_first_rival_time().unwrap_or(MissionTime::MAX))
     }
 }

@@ -148,7 +148,11 @@ impl Courier {
         let mut returned = Vec::new();
         let mut returned_bytes = 0;
         let reports = self.outcomes.get_store(peer).into_iter().flat_map(|store| store.get_reports().values().rev());
-        for held in reports.filter(|held| !held.outcomes.is_empty() && !known.contains(&held.key.tag)) {
+        // An old disk may have an ended member as pending, and would end its whole group as soon as this list has arrived.
+        let reports = self.list_member_reports(peer).chain(reports);
+        let mut tags = TagSet::default();
+        let is_missing = |held: &&HeldReport| !held.outcomes.is_empty() && !known.contains(&held.key.tag);
+        for held in reports.filter(is_missing).filter(|held| tags.insert(held.key.tag)) {
             let Some(report) = &held.report else { continue };
             returned_bytes += codec::get_encoded_size(&**report);
             if returned_bytes > MAX_RETURNED_BYTES {

@@ -141,12 +141,17 @@ impl Courier {
         if has_lost_cancellation || self.deferred.bundles.has_overflowed() {
             self.events.push_back(Event::BundlesDropped);
         }
-        for (source, cancellation) in self.deferred.cancellations.take_items() {
-            let _ = self.insert_cancellation(now, source, cancellation);
-        }
+        let mut cancellations = Vec::from_iter(self.deferred.cancellations.take_items());
+        cancellations.retain(|(source, cancellation)| {
+            self.insert_cancellation(now, *source, cancellation.clone()) == Err(BundleError::QuotaExceeded)
+        });
         // No command may overtake a cancellation that the queue has dropped.
         for (source, bundle) in self.deferred.bundles.take_items().filter(|_| !has_lost_cancellation) {
             let _ = self.insert_bundle(now, source, bundle);
+        }
+        // No quota applies to the cancellation of a stored command.
+        for (source, cancellation) in cancellations {
+            let _ = self.insert_cancellation(now, source, cancellation);
         }
         self.update_needed_blobs(now);
         self.is_dirty = true;
@@ -171,8 +176,9 @@ impl Courier {
 
     fn store_bundle(&mut self, now: MissionTime, command: CommandId, held: HeldBundle) -> Result<(), BundleError> {
         let target = held.get_order().satellite;
+        let members = held.get_order().list_named_members().map(|member| member.id);
         self.outcomes.requested.is_request_due |=
-            held.get_order().predecessor.is_some_and(|predecessor| self.bundles.find_bundle(predecessor).is_none())
+            members.chain(held.get_order().predecessor).any(|other| self.bundles.find_bundle(other).is_none())
                 || self.lacks_active_log(held.get_center());
         self.prerequisites.record_order(held.get_order());
         self.sequence_tags.insert_command(now, held.tag, get_command(&held.bundle));

@@ -47,6 +47,11 @@ impl Tag {
         })
     }
 
+    /// Names a replacement or a selection in a briefing. It differs from the tag of its order, which would read as cancelled.
+    pub fn from_decision(decision: CommandId) -> Self {
+        Self::from_hash(decision)
+    }
+
     /// The tag with which a node lists an item and asks for its proof: a report's root finality, or a cancellation's receipt.
     pub fn to_request_tag(self) -> Self {
         Self(!self.0)

@@ -17,6 +17,7 @@ mod carriage;
 mod chain;
 mod changes;
 mod copies;
+mod decisions;
 mod deferred;
 mod due_times;
 mod eviction;

@@ -10,7 +10,7 @@ use orbital_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-/// On a gateway: the predecessors and prerequisites that it holds neither as a command nor as a signed outcome, and the commands of retired centers.
+/// On a gateway: the predecessors, rivals and prerequisites that it holds neither as a command nor as a signed outcome, and the commands of retired centers.
 #[derive(Default)]
 pub struct RequestedOutcomes {
     /// By target and predecessor. `None` until a validator has answered.
@@ -141,14 +141,21 @@ impl Courier {
         current_log.is_some_and(|log| self.root.get_active_validators(log).is_none())
     }
 
-    /// Lists the predecessor of each held command, with its target.
+    /// Lists the terminal outcomes of the commands that the held group links for `satellite` name.
+    pub(super) fn list_member_reports(&self, satellite: NodeId) -> impl Iterator<Item = &HeldReport> {
+        let members = self.bundles.get_summary(satellite).into_iter().flat_map(|summary| &summary.named_members);
+        members.filter_map(move |command| self.find_logged_or_held_report(satellite, *command))
+    }
+
+    /// Lists the predecessor and the named members of each held command, with its target.
     fn list_predecessors(&self) -> BTreeSet<(NodeId, CommandId)> {
         let list_keys = |target| self.list_target_predecessors(target).map(move |command| (target, command));
         self.bundles.list_targets().flat_map(list_keys).collect()
     }
 
     fn list_target_predecessors(&self, target: NodeId) -> impl Iterator<Item = CommandId> {
-        self.bundles.get_summary(target).into_iter().flat_map(|summary| &summary.predecessors).copied()
+        let summary = self.bundles.get_summary(target);
+        summary.into_iter().flat_map(|summary| summary.predecessors.union(&summary.named_members)).copied()
     }
 
     /// Like [`Self::find_terminal_report`], with the answers of validators.

@@ -1,6 +1,7 @@
 //! Selects what a session sends, and orders it. A change rebuilds only the items of the satellite that it concerns.
 
 use super::bundles::HeldBundle;
+use super::decisions::select_send_priority;
 use super::due_times::compute_untimed_deadline;
 use super::queue::{Item, Position, QueuedCommand, QueuedItem, Rank, merge_sequences};
 use super::session::CourierSession;
@@ -148,6 +149,7 @@ impl Courier {
         let is_useful_carrier = self.is_useful_carrier(now, peer, session, target);
         candidates
             .retain(|(command, held)| self.should_send_bundle(now, peer, session, *command, held, is_useful_carrier));
+        self.remove_excluded_members(target, &mut candidates);
         candidates.sort_by_key(|(_, held)| (held.bundle.leaf.time, held.bundle.index));
         let deadlines = self.compute_send_deadlines(now, target, &candidates);
         let mut ranked = Vec::from_iter(candidates.into_iter().zip(deadlines).map(|((command, held), deadlines)| {
@@ -166,8 +168,8 @@ impl Courier {
             *position = *min_position;
         }
         let items = ranked.into_iter().map(|(_, position, command, held)| {
-            let rank =
-                if target == peer { Rank::DirectBundle(held.priority) } else { Rank::CarriedBundle(held.priority) };
+            let priority = select_send_priority(now, &held);
+            let rank = if target == peer { Rank::DirectBundle(priority) } else { Rank::CarriedBundle(priority) };
             let tag = held.exchange_tag;
             (
                 rank,
@@ -202,6 +204,8 @@ impl Courier {
         for ((_, held), due_time) in candidates.iter().zip(due_times).rev() {
             let starts_on_arrival = due_time <= now;
             let deadline = if starts_on_arrival { compute_untimed_deadline(now, held.get_order()) } else { due_time };
+            let deadline =
+                held.get_order().find_first_rival_time().map_or(deadline, |time| deadline.min(time.max(now)));
             deadlines.push([Some(held.operator), None].map(|operator| {
                 let min_deadline = min_deadlines.entry(operator).or_insert(deadline);
                 *min_deadline = deadline.min(*min_deadline);

@@ -11,6 +11,7 @@ use super::message::Payload;
 use super::queue::{Item, QueuedCommand, Rank, SendQueue};
 use super::routing::CarrierRoutes;
 use super::{Courier, CourierMessage, Event, ForwardedReport, PrerequisiteReport, Priority, Share, Tag, TagSet};
+use crate::gate::get_order;
 use crate::{Blob, CHUNK_BYTES};
 use orbital_protocol::*;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -455,6 +456,7 @@ impl Courier {
                         && session.kind == SessionKind::TwoWayPass
                         && queued.satellite == peer;
                     for QueuedCommand { id, tag, bundle } in commands {
+                        session.stale_targets.extend(get_order(bundle).is_decision().then_some(queued.satellite));
                         if is_direct {
                             self.stalls.record_uplink(*id);
                         }

@@ -26,8 +26,13 @@ impl Courier {
         let share = self.get_command_share(command);
         let held = self.bundles.find_bundle(*command);
         let is_recovery = held.is_some_and(|held| self.root.registry.is_recovery_order(held.get_order()));
+        let is_decision = held.is_some_and(|held| held.get_order().is_decision());
         let chain = self.get_chain_mut();
-        if is_recovery { chain.has_recovery_capacity(share) } else { chain.has_capacity(share) }
+        match (is_recovery, is_decision) {
+            (true, _) => chain.has_recovery_capacity(share),
+            (false, true) => chain.has_decision_capacity(share),
+            (false, false) => chain.has_capacity(share),
+        }
     }
 
     /// Keeps a copy of `bundle`, which the gate has admitted, for the first outcome of its command.

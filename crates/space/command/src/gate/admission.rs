@@ -16,11 +16,11 @@ const CONFIRMATION_LEAD_MS: u64 = 24 * HOUR_MS;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum AdmissionPriority {
     Normal,
-    /// The command is due soon, or its hold must be reported.
+    /// The command or one of its rivals is due soon, or its hold must be reported.
     Imminent,
     /// The command is due soon and blocked, but frees its record without an operator's action or an image.
     BrieflyBlocked,
-    /// The command is due soon, and waits for no confirmation, predecessor or image.
+    /// The command is due soon, and waits for no confirmation, predecessor or image. Or it is a decision that can end a member.
     Ready,
     Recovery,
 }
@@ -52,15 +52,36 @@ impl Gate {
         let order = get_order(bundle);
         if inputs.root.registry.is_recovery_order(order) {
             AdmissionPriority::Recovery
+        } else if self.can_end_member(inputs, command, bundle) {
+            AdmissionPriority::Ready
         } else if order.action.is_control() {
             AdmissionPriority::Normal
         } else if self.is_due_within(order, ADMISSION_LEAD_MS) {
             self.compute_due_priority(inputs, command, bundle)
-        } else if self.needs_confirmation(command, bundle) && self.is_due_within(order, CONFIRMATION_LEAD_MS) {
+        } else if order.find_first_rival_time().is_some_and(|time| time <= self.compute_horizon(ADMISSION_LEAD_MS))
+            || (self.needs_confirmation(command, bundle) && self.is_due_within(order, CONFIRMATION_LEAD_MS))
+        {
             AdmissionPriority::Imminent
         } else {
             AdmissionPriority::Normal
         }
+    }
+
+    /// Returns whether `bundle` is a decision that needs nothing more to end a pending member, which frees a record.
+    fn can_end_member(&self, inputs: &GateInputs, command: CommandId, bundle: &CommandBundle) -> bool {
+        let order = get_order(bundle);
+        order.is_decision()
+            && !self.list_earlier_members(order).is_empty()
+            && (order.action.is_control()
+                || (!self.is_blocked(inputs, command, bundle) && self.has_predecessor_record(order)))
+    }
+
+    fn has_predecessor_record(&self, order: &CommandOrder) -> bool {
+        order.predecessor.is_none_or(|predecessor| self.state.records.contains_key(&predecessor))
+    }
+
+    fn compute_horizon(&self, lead_ms: u64) -> MissionTime {
+        self.clock.get_bounds().latest.add_ms(lead_ms)
     }
 
     /// Returns the priority of `command`, which is due within [`ADMISSION_LEAD_MS`].
@@ -73,7 +94,7 @@ impl Gate {
         let order = get_order(bundle);
         if self.is_blocked(inputs, command, bundle) {
             // A timed command frees its record at the end of its tolerance.
-            let horizon = self.clock.get_bounds().latest.add_ms(MAX_BLOCKED_RESERVE_MS);
+            let horizon = self.compute_horizon(MAX_BLOCKED_RESERVE_MS);
             let ends_soon = order.execute_at.is_some() && order.get_start_deadline() <= horizon;
             if ends_soon { AdmissionPriority::BrieflyBlocked } else { AdmissionPriority::Imminent }
         } else if self.has_inconclusive_predecessor(order) {
@@ -86,7 +107,7 @@ impl Gate {
 
     /// Returns whether the times of `order` and of its predecessors allow a start within `lead_ms`.
     fn is_due_within(&self, order: &CommandOrder, lead_ms: u64) -> bool {
-        let horizon = self.clock.get_bounds().latest.add_ms(lead_ms);
+        let horizon = self.compute_horizon(lead_ms);
         let is_runnable = |predecessor: CommandId| {
             self.state.records.contains_key(&predecessor) && self.get_runnable_time(predecessor) <= horizon
         };

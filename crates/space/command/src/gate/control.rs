@@ -27,12 +27,17 @@ impl Gate {
         if !inputs.is_authorized(inputs.root, bundle) {
             return Authority::Insufficient;
         }
+        // A group link may misstate the members that it ends.
+        let may_end = |member| signed.has_limits_to_end(member, inputs.verifier.get_context(), &inputs.root.registry);
+        if !self.list_earlier_members(&signed.order).iter().all(may_end) {
+            return Authority::Insufficient;
+        }
         if !signed.order.action.is_control() || matches!(signed.order.action, CommandAction::Select { .. }) {
             return if inputs.is_revocation_witnessed(bundle) { Authority::Unknown } else { Authority::Sufficient };
         }
         let registry = inputs.resolve_registry(inputs.root, signed);
         let Some(target) = signed.order.compute_target_id() else {
-            return match signed.list_authorized_targets(inputs.verifier.get_context(), &registry) {
+            return match self.list_entry_targets(inputs, signed) {
                 commands if commands.is_empty() => Authority::Insufficient,
                 commands if commands == signed.order.list_cancelled_ids() => Authority::Sufficient,
                 _ => Authority::Unknown,
@@ -133,10 +138,20 @@ impl Gate {
         let signed = get_command(bundle);
         match (self.check_authority(inputs, bundle), &signed.order.action) {
             (Authority::Sufficient, _) => signed.order.list_target_ids(),
-            (Authority::Unknown, CommandAction::CancelCommands { .. }) => signed
-                .list_authorized_targets(inputs.verifier.get_context(), &inputs.resolve_registry(inputs.root, signed)),
+            (Authority::Unknown, CommandAction::CancelCommands { .. }) => self.list_entry_targets(inputs, signed),
             _ => Vec::new(),
         }
+    }
+
+    /// Lists the commands that the cancellation entry `signed` may cancel. Only a pending one shows its class.
+    fn list_entry_targets(&self, inputs: &GateInputs, signed: &SignedCommand) -> Vec<CommandId> {
+        let (context, registry) = (inputs.verifier.get_context(), inputs.resolve_registry(inputs.root, signed));
+        let mut targets = signed.list_authorized_targets(context, &registry);
+        targets.retain(|target| {
+            let pending = self.state.get_pending_bundle(target);
+            pending.is_none_or(|bundle| signed.has_limits_to_end(get_order(bundle), context, &registry))
+        });
+        targets
     }
 
     /// Cancels the `authorized` targets of the pending cancellation `id`. Returns its outcome once all of its targets have

@@ -240,10 +240,11 @@ impl Gate {
         }))
     }
 
-    /// Lists the peers whose briefings exclude a valid cancellation of `command`.
+    /// Lists the peers whose briefings exclude a valid cancellation of `command`, and a decision against it that is not on board.
     fn list_peers_without_cancellation(&self, inputs: &GateInputs, command: CommandId) -> Vec<NodeId> {
         let tag = Tag::from_command(self.config.satellite, command);
-        let void_copies = (inputs.list_void_copies)(command);
+        let mut void_copies = (inputs.list_void_copies)(command);
+        void_copies.extend(self.list_judged_decisions(inputs, command));
         let briefings =
             self.briefings.iter().filter(|(_, (briefing, _))| briefing.excludes_cancellation(tag, &void_copies));
         briefings.map(|(peer, _)| *peer).collect()

@@ -8,6 +8,7 @@ use super::control::Authority;
 use super::decision::Decision;
 use super::state::{Record, Stage, get_command, get_order};
 use super::{Gate, GateInputs};
+use crate::courier::Tag;
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;
 
@@ -148,6 +149,31 @@ impl Gate {
             && self.get_group(get_group_id(command, order)).is_none_or(|group| group.choice != Some(command))
     }
 
+    /// Lists the pending members that `order` follows in its group, and so can end.
+    pub(super) fn list_earlier_members(&self, order: &CommandOrder) -> Vec<CommandOrder> {
+        let members = order.get_group_id().into_iter().flat_map(|group_id| self.list_pending_members(group_id));
+        members
+            .map(|(_, member)| member)
+            .filter(|member| member.get_group_revision() < order.get_group_revision())
+            .collect()
+    }
+
+    /// Lists the [`Tag::from_decision`] of each decision that the group of the pending `command` no longer waits for.
+    pub(super) fn list_judged_decisions(&self, inputs: &GateInputs, command: CommandId) -> Vec<Tag> {
+        let group_id = self.state.get_pending_bundle(&command).map(|bundle| get_group_id(command, get_order(bundle)));
+        if group_id.and_then(|group_id| self.get_group(group_id)).is_none() {
+            return Vec::new();
+        }
+        // A finished record does not name its group.
+        let judged = self.state.records.iter().filter(|(_, record)| match &record.stage {
+            Stage::Pending { bundle, accepted_at } => {
+                get_order(bundle).is_decision() && (accepted_at.is_some() || !inputs.awaits_root_block(bundle))
+            }
+            _ => true,
+        });
+        judged.map(|(id, _)| Tag::from_decision(*id)).collect()
+    }
+
     /// Ends the members that can no longer be chosen, and the alternatives below `selection_revision`.
     fn end_excluded_members(&mut self, group_id: CommandId, selection_revision: u32) {
         for (member, order) in self.list_pending_members(group_id) {
@@ -187,6 +213,7 @@ impl Gate {
             && self.clock.has_valid_bounds()
             && self.clock.get_bounds().latest <= order.get_start_deadline()
             && self.check_predecessor(order).is_none()
+            && (inputs.evaluate_prerequisites)(order) == PrerequisiteState::Met
             && has_image
             && (self.state.is_accepted(&member) || !inputs.awaits_root_block(bundle))
             && !inputs.is_revocation_witnessed(bundle)

@@ -374,6 +374,30 @@ fn keep_deferred_cancellation_and_request_the_commands_that_were_dropped() {
     assert!(std::iter::from_fn(|| gateway.poll_event()).any(|event| event == Event::BundlesDropped));
 }
 
+#[test]
+fn keep_deferred_cancellation_of_deferred_command_beyond_the_quota() {
+    let mut ledger = Ledger::new();
+    let mut carrier = create_filled_courier(&ledger, NodeId(1), &[]);
+    for nonce in 1000.. {
+        let cancellation = ledger.log_cancellation(&[create_burn(nonce)], &BOTH_OPERATORS);
+        if carrier.insert_bundle(START, Source::Local, cancellation) == Err(BundleError::QuotaExceeded) {
+            break;
+        }
+    }
+    let signers = [BOTH_OPERATORS[0], PrincipalId(901)];
+    ledger.add_principal(signers[1], Role::Approver);
+    let burn = create_burn(1);
+    let command = ledger.log_order(&burn, &signers);
+    let mut cancellation = burn.create_cancellation([0; 16]);
+    cancellation.extensions.needs_approver = true;
+    cancellation.extensions.reason = Some("larger than the free part of the quota ".repeat(6));
+    for bundle in [ledger.finalize_bundle(&command), ledger.log_order(&cancellation, &signers)] {
+        assert!(carrier.insert_bundle(START, Source::Local, bundle).is_err());
+    }
+    carrier.set_root_state(START, Arc::new(ledger.head.state.clone()));
+    assert!(carrier.is_cancelled(burn.compute_id(), command.get_command().unwrap()));
+}
+
 /// Returns a gateway with a burn, and with `entry_count` cancellations of 80 commands that do not exist.
 fn create_flooded_gateway(entry_count: u128) -> Courier {
     let mut ledger = Ledger::new();

@@ -4,7 +4,7 @@ use crate::{ledger::*, satellite::*};
 use OutcomeKind::*;
 use orbital_protocol::*;
 
-fn create_member(nonce: u128, hour: u64, rivals: &[&CommandOrder], is_alternative: bool) -> CommandOrder {
+pub fn create_member(nonce: u128, hour: u64, rivals: &[&CommandOrder], is_alternative: bool) -> CommandOrder {
     let mut order = create_timed_burn(nonce, from_hours(hour), None);
     let rivals = Vec::from_iter(rivals.iter().map(|rival| GroupMember::from_order(rival)));
     order.set_group_link(GroupLink {
@@ -16,7 +16,7 @@ fn create_member(nonce: u128, hour: u64, rivals: &[&CommandOrder], is_alternativ
     order
 }
 
-fn create_selection(first: &CommandOrder, revision: u32, choice: Option<&CommandOrder>) -> CommandOrder {
+pub fn create_selection(first: &CommandOrder, revision: u32, choice: Option<&CommandOrder>) -> CommandOrder {
     first.create_selection([0; 16], GroupMember::from_order(first), revision, choice.map(CommandOrder::compute_id))
 }
 
@@ -59,33 +59,6 @@ fn run_original_if_replacement_is_late_or_not_ready() {
             (&satellite.executed, satellite.list_outcomes(replacement).pop()),
             (&vec![original], Some(expected))
         );
-    }
-}
-
-/// The original waits for a briefing, and for no command that follows that in the pass.
-#[test]
-fn run_overdue_original_unless_replacement_precedes_the_briefing() {
-    let original = create_timed_burn(1, from_hours(3), Some(from_hours(1).0));
-    // The first replacement is overdue too.
-    for replacement_hour in [3, 5] {
-        let mut replacement = create_member(2, replacement_hour, &[&original], false);
-        replacement.extensions.tolerance_ms = original.extensions.tolerance_ms;
-        for (precedes_briefing, expected) in [(true, [Replaced, Executed]), (false, [Executed, Preempted])] {
-            let mut satellite = TestSatellite::new();
-            satellite.uplink_order(&original);
-            let bundle = satellite.ledger.finalize_order(&replacement);
-            satellite.run_gate_until(from_minutes(170));
-            satellite.restart_gate_at(from_minutes(190));
-            if precedes_briefing {
-                satellite.uplink_bundle(&bundle).unwrap();
-            }
-            assert_eq!(satellite.executed, []);
-            satellite.open_ground_pass();
-            satellite.uplink_bundle(&bundle).unwrap();
-            satellite.run_gate_until(from_hours(6));
-            let outcomes = [&original, &replacement].map(|order| satellite.list_outcomes(order.compute_id()).pop());
-            assert_eq!(outcomes, expected.map(Some), "{replacement_hour}, {precedes_briefing}");
-        }
     }
 }
 
@@ -215,4 +188,76 @@ fn refuse_replacement_once_record_of_original_may_be_pruned() {
     let replacement = satellite.uplink_order(&satellite.issue_order(create_member(2, 61, &[&original], false)));
     assert!(satellite.gate.list_outcomes().all(|outcome| outcome.command != command));
     assert_eq!(satellite.list_outcomes(replacement), [Preempted]);
+}
+
+#[test]
+fn admit_decision_to_full_gate_before_its_rival_is_due() {
+    for is_alternative in [false, true] {
+        let mut satellite =
+            TestSatellite::with_limits(orbital_command::GateLimits { max_pending_count: 4, max_record_count: 4096 });
+        let original = create_timed_burn(1, from_hours(3), None);
+        satellite.uplink_order(&original);
+        satellite.uplink_order(&create_timed_burn(2, from_hours(20), None));
+        // They wait for a command that never arrives, and fill the operator's share of control orders.
+        for nonce in [8, 9] {
+            let confirmation = create_burn(nonce).create_confirmation([0; 16], satellite.boot, CommandClass::Hazardous);
+            satellite.uplink_signed_order(&confirmation, &BOTH_OPERATORS);
+        }
+        satellite.run_gate_until(from_minutes(if is_alternative { 150 } else { 1 }));
+        let member = create_member(3, 9, &[&original], is_alternative);
+        satellite.uplink_order(&member);
+        if is_alternative {
+            satellite.uplink_signed_order(&create_selection(&original, 2, Some(&member)), &BOTH_OPERATORS);
+        }
+        satellite.run_gate_until(from_hours(10));
+        assert_eq!(satellite.executed, [member.compute_id()]);
+    }
+}
+
+#[test]
+fn ignore_member_or_selection_whose_signer_may_not_cancel_the_original() {
+    let mut satellite = TestSatellite::new();
+    let original = CommandOrder { not_before: from_hours(5), ..create_timed_burn(1, from_hours(6), None) };
+    let command = satellite.uplink_order(&original);
+    let id = PrincipalId(901);
+    satellite.ledger.add_principal(id, Role::Approver);
+    let limits = PrincipalLimits { expires_at: Some(from_hours(4)), ..Default::default() };
+    satellite.ledger.apply_governance(GovernanceAction::SetPrincipalLimits { id, limits });
+    let window = |order| CommandOrder { not_before: MissionTime::ZERO, not_after: from_hours(3), ..order };
+    for order in [create_member(2, 2, &[&original], false), create_selection(&original, 1, None)].map(window) {
+        let bundle = satellite.ledger.log_order(&order, &[BOTH_OPERATORS[0], id]);
+        let bundle = satellite.ledger.finalize_bundle(&bundle);
+        satellite.assert_ignored(&bundle, orbital_command::GateError::NoAuthority);
+    }
+    satellite.run_gate_until(from_hours(7));
+    assert_eq!(satellite.executed, [command]);
+}
+
+#[test]
+fn keep_alternatives_while_selected_command_waits_for_its_stage() {
+    let mut satellite = TestSatellite::new();
+    let mut default = create_timed_burn(1, from_hours(4), None);
+    default.set_prerequisites(&[Prerequisite { satellite: NodeId(1), command: CommandId::default() }]);
+    satellite.uplink_order(&default);
+    let alternative = satellite.uplink_order(&create_member(2, 3, &[&default], true));
+    satellite.uplink_signed_order(&create_selection(&default, 2, Some(&default)), &BOTH_OPERATORS);
+    assert_eq!(satellite.list_outcomes(alternative), [Accepted]);
+}
+
+#[test]
+fn ignore_cancellation_of_burn_by_its_owner_who_is_limited_to_routine_commands() {
+    let mut satellite = TestSatellite::new();
+    satellite.ledger.add_third_operator();
+    let limits = PrincipalLimits { class: Some(CommandClass::Routine), ..Default::default() };
+    satellite.ledger.apply_governance(GovernanceAction::SetPrincipalLimits { id: THIRD_OPERATOR, limits });
+    let mut burn = create_timed_burn(1, from_hours(1), None);
+    burn.extensions.owner = Some(THIRD_OPERATOR);
+    let command = satellite.uplink_order(&burn);
+    let entry = satellite.ledger.log_cancellation(std::slice::from_ref(&burn), &[THIRD_OPERATOR]);
+    let order = satellite.ledger.log_order(&burn.create_cancellation([0; 16]), &[THIRD_OPERATOR]);
+    for bundle in [entry, order] {
+        satellite.assert_ignored(&bundle, orbital_command::GateError::NoAuthority);
+    }
+    satellite.run_gate_until(from_hours(2));
+    assert_eq!(satellite.executed, [command]);
 }

@@ -1,0 +1,71 @@
+//! A replacement or a selection ends a command, so a node delivers it ahead of whatever starts that command.
+//!
+//! Unlike a cancellation, a decision may leave its rival in force. The rival is therefore only delayed: its bundle until the
+//! decision has been sent, and its release by a briefing until the decision is on board.
+
+use super::bundles::{HeldBundle, Priority};
+use super::{Courier, OVERDUE_MS, Tag};
+use crate::gate::get_command;
+use orbital_protocol::*;
+use std::collections::BTreeSet;
+
+/// A member, and a decision that ends it once the target applies that.
+pub type Exclusion = (CommandId, CommandId);
+
+/// `orders` have a group link. Besides them, the members are those that a decision names.
+pub(super) fn list_exclusions(orders: &[(CommandId, &CommandOrder)]) -> BTreeSet<Exclusion> {
+    let mut exclusions = BTreeSet::new();
+    for &(id, decision) in orders.iter().filter(|(_, order)| order.is_decision()) {
+        let earlier = orders.iter().filter(|(other, order)| {
+            order.get_group_revision() < decision.get_group_revision()
+                && !order.action.is_control()
+                && Some(order.get_group_id().unwrap_or(*other)) == decision.get_group_id()
+        });
+        let members = decision.list_named_members().map(|member| member.id).chain(earlier.map(|(other, _)| *other));
+        let is_chosen = |member: &CommandId| decision.action == CommandAction::Select { choice: Some(*member) };
+        exclusions.extend(members.filter(|member| !is_chosen(member)).map(|member| (member, id)));
+    }
+    exclusions
+}
+
+/// Returns the priority with which to send `held`. A selection precedes all commands, and so does a member whose rival is due
+/// soon. A replacement that starts on arrival must not overtake the commands that were queued before it.
+pub(super) fn select_send_priority(now: MissionTime, held: &HeldBundle) -> Priority {
+    let order = held.get_order();
+    let is_urgent = order.find_first_rival_time().is_some_and(|time| time <= now.add_ms(OVERDUE_MS));
+    let precedes_commands = match order.get_group_role() {
+        GroupRole::Original => false,
+        GroupRole::Replacement => is_urgent && (order.get_start_time() > now || order.predecessor.is_some()),
+        GroupRole::Alternative => is_urgent,
+        GroupRole::Selection => true,
+    };
+    if precedes_commands { Priority::Cancellation } else { held.priority }
+}
+
+impl Courier {
+    /// Lists the exclusions by the held decisions for `target`, unless those are cancelled or the target has signed for them.
+    pub(super) fn list_undelivered_exclusions(&self, target: NodeId) -> impl Iterator<Item = Exclusion> {
+        let exclusions = self.bundles.get_summary(target).into_iter().flat_map(|summary| &summary.exclusions);
+        exclusions.copied().filter(move |&(_, decision)| {
+            !self.outcomes.has_outcome(target, decision)
+                && self
+                    .bundles
+                    .find_bundle(decision)
+                    .is_some_and(|held| !self.is_cancelled(decision, get_command(&held.bundle)))
+        })
+    }
+
+    /// Lists what a briefing for `target` must not release: each such member, with the tag of its decision.
+    pub(super) fn list_announced_decisions(&self, target: NodeId) -> impl Iterator<Item = (CommandId, Option<Tag>)> {
+        self.list_undelivered_exclusions(target).map(|(member, decision)| (member, Some(Tag::from_decision(decision))))
+    }
+
+    /// Removes from `candidates` each member that another of them ends. It is listed again once that one has been sent.
+    pub(super) fn remove_excluded_members(&self, target: NodeId, candidates: &mut Vec<(CommandId, HeldBundle)>) {
+        let decisions = candidates.iter().filter(|(_, held)| held.get_order().is_decision());
+        let decisions = BTreeSet::from_iter(decisions.map(|(id, _)| *id));
+        let exclusions = self.list_undelivered_exclusions(target).filter(|(_, decision)| decisions.contains(decision));
+        let excluded = BTreeSet::from_iter(exclusions.map(|(member, _)| member));
+        candidates.retain(|(id, _)| !excluded.contains(id));
+    }
+}
