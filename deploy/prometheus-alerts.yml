@@ -337,7 +337,7 @@ groups:
         for: 10m
         labels: { severity: warning }
         annotations:
-          summary: "Validator {{ $labels.validator }} of center {{ $labels.center }} lacks entries of an earlier epoch or a mirrored log."
+          summary: "Validator {{ $labels.validator }} of center {{ $labels.center }} may lack entries on its disk or in its archive."
           runbook_url: '{{ or $externalLabels.docs_url "docs" }}/runbook.md#a-center-fails'
       - alert: OrbitalDiskFilling
         # The days until the disk is full, at the rate of the last 6 hours. Two weeks suffice to set up an archive.

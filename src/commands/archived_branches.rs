@@ -1,8 +1,8 @@
-//! Verifies the losing branches of an archive, and finds trees in it.
+//! Verifies the losing branches and the other objects of an archive, and finds trees in it.
 
 use super::center_copy::CenterCopy;
 use anyhow::{Context, ensure};
-use orbital_audit::LogCopy;
+use orbital_audit::{LogCopy, ScanPosition};
 use orbital_protocol::{Checkpoint, CryptoContext, Receipt, RootSnapshot};
 use orbital_storage::archive::{ArchivedBranch, is_receipt_lost};
 use orbital_storage::{RecordError, StorageError};
@@ -49,6 +49,19 @@ impl CenterCopy {
                 Ok(())
             });
         }
+    }
+
+    /// Adds an omission for each damaged or absent object of the archive that the audit of its records has not needed.
+    pub fn audit_archive_objects(&mut self) -> Result<(), StorageError> {
+        for source in self.logs.values() {
+            let start = self.start_positions.get(&source.get_log_id());
+            for error in source.list_object_errors(start.map_or(0, ScanPosition::get_record_offset))? {
+                if !self.omissions.contains(&error.to_string()) {
+                    self.omissions.push(error.to_string());
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Returns whether any branch of this archive, which must have passed its audit, starts with the entries of `tree`.

@@ -49,7 +49,14 @@ pub struct Arguments {
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let genesis = orbital_config::read_genesis(&arguments.genesis)?;
-    let mut copy = CenterCopy::open_location(&arguments.source, arguments.archive.as_deref())?;
+    let open_copy = || CenterCopy::open_location(&arguments.source, arguments.archive.as_deref());
+    let mut copy = open_copy()?;
+    let mut fleet = None;
+    if !arguments.is_offline && !arguments.history.is_requested() {
+        fleet = Some(FleetConnection::open(&arguments.profile.clone().map_or_else(find_default_profile, Ok)?)?);
+        // The copy of a running validator must not be older than the anchors.
+        copy = open_copy()?;
+    }
     copy.add_operations_from(&arguments.keys_from)?;
     if arguments.history.is_requested() {
         ensure!(arguments.progress.is_none(), "a history proof needs every entry, so --progress does not apply");
@@ -62,11 +69,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let read_progress = |path| AuditProgress::read_file(path, verifier.get_context().genesis_hash, &arguments.source);
     let progress = arguments.progress.as_deref().map(read_progress).transpose()?;
     copy.start_positions = progress.as_ref().map(|progress| progress.positions.clone()).unwrap_or_default();
-    let fleet = if arguments.is_offline {
-        None
-    } else {
-        Some(FleetConnection::open(&arguments.profile.map_or_else(find_default_profile, Ok)?)?)
-    };
+    copy.witnessed_anchors.extend(fleet.iter().flat_map(|fleet| fleet.list_witnessed_anchors(copy.center)));
     let clear_invented_entries = |reports: &mut [LogReport]| {
         reports
             .iter_mut()
@@ -84,9 +87,11 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let mut mirror_reports = Vec::new();
     let archive_location = if copy.is_archive() { Some(&*arguments.source) } else { arguments.archive.as_deref() };
     copy.audit_archived_branches(verifier.get_context(), &head);
+    copy.audit_archive_objects()?;
     copy.audit_absent_epoch(&genesis, &head, arguments.absent_epoch)?;
     for mut mirror in copy.open_mirrors(archive_location, &head)? {
         mirror.audit_archived_branches(verifier.get_context(), &head);
+        mirror.audit_archive_objects()?;
         mirror.audit_absent_epoch(&genesis, &head, arguments.absent_epoch)?;
         copy.omissions.extend(mirror.omissions.iter().map(|omission| format!("mirror-{}/{omission}", mirror.center)));
         mirror_reports.extend(mirror.audit_logs(&genesis, Some(head.clone()), |_, _| Ok(()))?.0);

@@ -5,7 +5,7 @@ use anyhow::Context;
 use orbital_audit::{Cause, Finding, LogReport};
 use orbital_client::Client;
 use orbital_config::{ClientProfile, ConfigFile};
-use orbital_protocol::RootSnapshot;
+use orbital_protocol::{NodeId, RootAnchor, RootSnapshot};
 use std::path::{Path, PathBuf};
 use tokio::runtime::{Builder, Runtime};
 
@@ -42,6 +42,14 @@ impl FleetConnection {
 
     pub fn get_head(&self) -> RootSnapshot {
         (*self.client.get_session().get_head()).clone()
+    }
+
+    /// Lists the anchors of the logs of `center` that witness votes have made root-final beyond the head's.
+    pub fn list_witnessed_anchors(&self, center: NodeId) -> Vec<RootAnchor> {
+        let session = self.client.get_session();
+        let head = session.get_head();
+        let logs = head.state.chain.logs.keys().filter(|log| log.center == center);
+        logs.filter_map(|log| session.get_newest_anchor(*log)).filter(|anchor| anchor.proof.is_witnessed()).collect()
     }
 
     /// Removes a finding of [`Cause::BranchSignature`] if an honest validator has the same bytes, so that the copy is unaltered.

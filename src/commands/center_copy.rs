@@ -7,7 +7,7 @@ use orbital_protocol::{
 };
 use orbital_storage::archive::{LogArchive, ObjectStore, is_receipt_lost};
 use orbital_storage::log::{LogInspection, inspect_log};
-use orbital_storage::object_stores::{RetryPolicy, open_log_archive, open_with_retry_policy};
+use orbital_storage::object_stores::{RetryPolicy, open_log_archive_in_group, open_with_retry_policy};
 use orbital_storage::{Directory, LogReader, LogRecord, StorageError};
 use orbital_validator::{
     get_control_directory, get_log_directory, get_mirror_directory, list_mirrored_centers, list_stored_epochs,
@@ -51,6 +51,7 @@ pub struct CenterCopy {
     /// `None` for an archive.
     data_directory: Option<PathBuf>,
     is_mirror: bool,
+    group_locations: Vec<String>,
 }
 
 fn open_object_store(location: &str) -> anyhow::Result<Arc<dyn ObjectStore>> {
@@ -60,6 +61,15 @@ fn open_object_store(location: &str) -> anyhow::Result<Arc<dyn ObjectStore>> {
 impl CenterCopy {
     /// `archive_location` is where a data directory's released segments are.
     pub fn open_location(location: &str, archive_location: Option<&str>) -> anyhow::Result<Self> {
+        Self::open_in_group(location, archive_location, Vec::new())
+    }
+
+    /// Like [`Self::open_location`]. `group_locations` are the current ones of the archive's group, if they are known.
+    pub fn open_in_group(
+        location: &str,
+        archive_location: Option<&str>,
+        group_locations: Vec<String>,
+    ) -> anyhow::Result<Self> {
         let is_store = has_log_directory(Path::new(location));
         let data_directory = Path::new(location).join("data");
         ensure!(
@@ -67,7 +77,7 @@ impl CenterCopy {
             "{location} is a node's directory; pass its data directory, {}",
             data_directory.display()
         );
-        let mut copy = Self::create_empty(NodeId::FIRST_CENTER);
+        let mut copy = Self { group_locations, ..Self::create_empty(NodeId::FIRST_CENTER) };
         if is_store {
             // A running validator stores a head before it removes the revocations that the head has superseded.
             copy.revocations = open_revocation_store(&Directory::open(location)?)?.list_revocations();
@@ -106,6 +116,7 @@ impl CenterCopy {
             start_positions: BTreeMap::new(),
             data_directory: None,
             is_mirror: false,
+            group_locations: Vec::new(),
         }
     }
 
@@ -359,7 +370,7 @@ impl CenterCopy {
                 continue;
             };
             reader.require_prefix()?;
-            objects.iter().for_each(|objects| reader.attach_archive(open_log_archive(objects.clone(), epoch)));
+            objects.iter().for_each(|objects| reader.attach_archive(self.open_epoch(objects, epoch)));
             // The other receipts must be those of orphaned branches. The audit finds damage to the tree by itself.
             let is_held = |receipt: &Receipt| reader.holds_checkpoint(&receipt.checkpoint).unwrap_or(false);
             let (held, unmatched): (Vec<_>, _) = receipts.into_iter().flatten().partition(is_held);
@@ -371,13 +382,17 @@ impl CenterCopy {
         Ok(())
     }
 
+    fn open_epoch(&self, objects: &Arc<dyn ObjectStore>, epoch: u32) -> LogArchive {
+        open_log_archive_in_group(objects.clone(), epoch, self.group_locations.clone())
+    }
+
     fn open_archive(&mut self, location: &str) -> anyhow::Result<()> {
         let objects = open_object_store(location)?;
         let mut epoch = 0;
         let mut last_epoch = 0;
         let mut absent_epochs = Vec::new();
         while epoch <= last_epoch + MAX_ABSENT_EPOCH_COUNT {
-            let archive = open_log_archive(objects.clone(), epoch);
+            let archive = self.open_epoch(&objects, epoch);
             let has_objects = archive.has_objects()?;
             if !has_objects {
                 absent_epochs.push(epoch);

@@ -129,7 +129,7 @@ fn back_up_logs(
 ) -> anyhow::Result<()> {
     let data_directory = config.node.data_directory.to_str().context("data_directory is not UTF-8")?;
     let archive_location = config.get_archive().map(|archive| archive.location.to_string_lossy().into_owned());
-    let mut copy = CenterCopy::open_location(data_directory, archive_location.as_deref())?;
+    let mut copy = open_copy(config, data_directory, archive_location.as_deref())?;
     copy.add_operations_from(&keys.keys_from)?;
     ensure!(!copy.heads.is_empty(), "the validator has not stored a root head yet");
     let genesis = config.node.read_genesis()?;
@@ -400,6 +400,20 @@ fn is_same_location(first: &Path, second: &Path) -> bool {
     first == second || first.canonicalize().is_ok_and(|first| second.canonicalize().is_ok_and(|second| first == second))
 }
 
+/// Finds the shards of a member of `archive_group` through the configuration, since the archives may have moved.
+fn open_copy(config: &ValidatorConfig, location: &str, archive_location: Option<&str>) -> anyhow::Result<CenterCopy> {
+    let archive_path = Path::new(archive_location.unwrap_or(location));
+    let mut group_locations = Vec::new();
+    if config.archive_group.iter().any(|member| is_same_location(member, archive_path)) {
+        for member in &config.archive_group {
+            let is_bucket = member.to_string_lossy().contains("://");
+            let member = if is_bucket { member.clone() } else { std::path::absolute(member)? };
+            group_locations.push(member.to_string_lossy().into_owned());
+        }
+    }
+    CenterCopy::open_in_group(location, archive_location, group_locations)
+}
+
 fn restore_logs(
     config: &ValidatorConfig,
     location: &str,
@@ -418,7 +432,7 @@ fn restore_logs(
             data_directory.display()
         );
     }
-    let mut copy = CenterCopy::open_location(location, None)?;
+    let mut copy = open_copy(config, location, None)?;
     copy.add_operations_from(&keys.keys_from)?;
     ensure!(copy.center == config.center, "{location} is of center {}, not {}", copy.center, config.center);
     ensure!(copy.is_archive(), "{location} is a data directory; expected a backup or an archive");
@@ -459,7 +473,6 @@ fn restore_logs(
     verifier.verify_snapshot(&head)?;
     for report in &reports {
         let mut receipts = Vec::new();
-        let mut witnessed_anchor = None;
         if let Some(source @ LogCopy::Archive { archive, .. }) = copy.logs.get(&report.log.epoch) {
             let mut restored = match restored_logs.remove(&report.log) {
                 Some(restored) => restored,
@@ -475,16 +488,6 @@ fn restore_logs(
                 restored.writer.restore_branch(archive, branch)
             });
             has_branches |= !receipts.is_empty();
-            // The audit skips an anchor that the newest head has passed.
-            if let Some(anchor) = copy.find_witnessed_anchor(report.log)
-                && anchor.get_size() > report.root_final_count
-                && restored.writer.get_reader().holds_checkpoint(anchor.get_checkpoint())?
-            {
-                anchor
-                    .verify(&verifier, &head.state.registry)
-                    .context("nothing was restored: invalid witnessed anchor")?;
-                witnessed_anchor = Some(anchor);
-            }
         }
         write_stored_state(
             &staging_directory,
@@ -492,7 +495,7 @@ fn restore_logs(
             head.clone(),
             receipts.iter().chain(copy.receipts.get(&report.log)),
         )?;
-        if let Some(anchor) = witnessed_anchor {
+        if let Some(anchor) = copy.find_witnessed_anchor(report.log).filter(|_| report.witnessed_count > 0) {
             write_witnessed_anchor(&staging_directory, anchor)?;
         }
         if let Some(matching_head) = find_matching_head(report, &copy) {
@@ -505,7 +508,7 @@ fn restore_logs(
     record_location(&staging_directory, location);
     // The trees do not cover the signatures of the losing branches.
     if has_branches {
-        let staged = CenterCopy::open_location(&staging_directory.to_string_lossy(), own_archive.and(Some(location)))?;
+        let staged = open_copy(config, &staging_directory.to_string_lossy(), own_archive.and(Some(location)))?;
         for report in require_unaltered(&staged, &genesis).context("nothing was restored")?.0 {
             if let Some(cause @ Cause::BranchSignature { .. }) = report.finding.map(|finding| finding.cause) {
                 eprintln!("warning: {}: {cause}", report.log);

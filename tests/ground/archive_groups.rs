@@ -7,7 +7,7 @@ use orbital_protocol::*;
 use orbital_storage::archive::ObjectStore;
 use orbital_storage::object_stores::open_object_store;
 use orbital_storage::{Directory, EntryLog, LogOptions};
-use std::{path::Path, sync::Arc};
+use std::{path::Path, process::Command, sync::Arc};
 
 const SHARD_NAMES: [&str; 2] = ["epoch-0/shard-00000000", "epoch-0/shard-00000001"];
 
@@ -113,7 +113,12 @@ async fn convert_full_archives_to_shards_and_survive_the_loss_of_four() {
             group.open_archive(number).write_object(name, shard).unwrap();
         }
     }
+    for number in [1, 3] {
+        let report = run_audit(&group.center, &[&group.locations[number - 1]]).unwrap();
+        assert_eq!(report["omissions"].as_array().unwrap().len(), 2, "the audit passes a lost shard: {report}");
+    }
     let location = &group.locations[5];
+    assert_eq!(run_audit(&group.center, &[location]).unwrap()["is_intact"], true);
     let report = audit_source(&group.center, &[location]).unwrap();
     assert_eq!((&report["finding"], &report["root_final_count"]), (&serde_json::Value::Null, &group.size.into()));
     let report = audit_source(&group.center, &[&get_data_path(&group.center, 6), &"--archive", location]).unwrap();
@@ -127,4 +132,36 @@ async fn convert_full_archives_to_shards_and_survive_the_loss_of_four() {
         wait_until("the shards are rebuilt", async || read_shards(&group, number) == *expected).await;
     }
     assert!(group.center.get_status(4).await.scrub_error_count > 0);
+}
+
+/// Opening a named pipe without a writer blocks, as any access to a dead file server does.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restore_from_a_moved_group_of_which_one_archive_hangs() {
+    let mut group = ArchivedGroup::start(TestCenter::create());
+    group.release_entries(4).await;
+    group.form_group(1).await;
+    NUMBERS.for_each(|number| group.center.kill_process(number));
+    let moved_paths =
+        Vec::from_iter(NUMBERS.map(|number| group.center.cluster.get_directory().join(format!("disk-{number}"))));
+    for (number, path) in NUMBERS.zip(&moved_paths) {
+        std::fs::create_dir_all(path.join("epoch-0")).unwrap();
+        std::fs::write(path.join("orbital-archive"), "").unwrap();
+        for name in ["owner", "head", "tail", "group", "shard-00000000", "records-00000001"] {
+            let name = format!("epoch-0/{name}");
+            match number {
+                1 => assert!(Command::new("mkfifo").arg(path.join(name)).status().unwrap().success()),
+                _ => std::fs::write(path.join(&name), group.read_object(number, &name).unwrap()).unwrap(),
+            }
+        }
+        group.open_archive(number).delete_object(SHARD_NAMES[0]).unwrap();
+    }
+    let update_config = |config: &mut ValidatorConfig| {
+        config.archive = None;
+        config.archive_group.clone_from(&moved_paths);
+    };
+    ValidatorConfig::update_file(&group.center.cluster.get_config_path(get_process_id(4)), update_config).unwrap();
+    group.center.cluster.wipe_data(get_process_id(4)).unwrap();
+    run_store(&group.center, 4, "restore", moved_paths[3].to_str().unwrap()).unwrap();
+    let report = audit_source(&group.center, &[&get_data_path(&group.center, 4)]).unwrap();
+    assert_eq!(report["root_final_count"], group.size);
 }

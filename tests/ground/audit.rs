@@ -296,3 +296,27 @@ async fn read_only_the_entries_after_an_earlier_audit() {
     let result = audit_source(&center, &[&get_data_path(&center, 2), &"--progress", &progress_path]);
     assert!(result.unwrap_err().contains("use one file per copy"));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn compare_a_copy_with_the_witnessed_anchors_of_the_fleet_and_with_a_passed_one() {
+    let mut center = TestCenter::start_processes().await;
+    let gateway = TestGateway::start(&center);
+    let records = commit_records(&center, 3, 10).await;
+    let whole_log = replace_log(&mut center, 1, &records);
+    let newest_head = center.fleet.finalize_log(&center.head, &whole_log, LOG);
+    let witnessed_log = replace_log(&mut center, 1, &records[..2]);
+    let anchor = center.fleet.witness_log(&center.head, &witnessed_log, LOG).get_anchor(LOG).unwrap();
+    let source = get_data_path(&center, 1);
+    orbital_validator::write_stored_head(&source, LOG, newest_head).unwrap();
+    orbital_validator::write_witnessed_anchor(&source, &anchor).unwrap();
+    let report = audit_source(&center, &[&source]).unwrap();
+    assert_eq!([&report["root_final_count"], &report["witnessed_count"]], [0, 20], "a passed anchor is ignored");
+
+    gateway.witnessed_anchors.send_replace(vec![anchor]);
+    for number in 2..=7 {
+        wait_until("the anchor is known", async || center.get_status(number).await.root_final_size == 20).await;
+    }
+    replace_log(&mut center, 1, &records[..1]);
+    let report = audit_source(&center, &[&source, &"--profile", &center.cluster.get_profile_path("auditor")]);
+    assert_eq!(summarize_finding(report), create_finding(10..11, "missing"));
+}

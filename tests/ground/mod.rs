@@ -27,5 +27,7 @@ mod processes;
 mod read_limits;
 mod recovery;
 mod revocations;
+mod s3_server;
+mod slow_archives;
 mod snapshots;
 mod submissions;

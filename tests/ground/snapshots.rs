@@ -2,10 +2,10 @@
 
 use super::archive_groups::{ArchivedGroup, create_empty_log};
 use super::archives::create_named_location;
-use super::{audit::*, center::*, load::*, mirrors::*};
+use super::{audit::*, center::*, load::*, maintenance::*, mirrors::*};
 use orbital_cluster::ProcessId;
 use orbital_config::{ArchiveConfig, ConfigFile, ValidatorConfig};
-use orbital_net::ledger::{Refusal, Request};
+use orbital_net::ledger::{Refusal, Request, Response};
 use orbital_protocol::*;
 use orbital_storage::object_stores::open_object_store;
 use orbital_validator::{get_log_directory, get_mirror_directory};
@@ -67,7 +67,7 @@ async fn lose_nothing_when_every_disk_is_replaced_under_load() {
         assert!(is_incomplete(&group.center, number).await);
         let refuses_old_entry = async || {
             let mut connection = group.center.connect_client(FleetSpec::AUDITOR, number).await;
-            match connection.send_request(Request::GetEntry { log: LOG, index: 0, leaf_hash: None }).await {
+            match connection.send_request(Request::GetEntry { log: LOG, index: 1, leaf_hash: None }).await {
                 Err(Refusal::StorageFailure(_)) => true,
                 Err(Refusal::NotReady) => false,
                 result => panic!("expected a retryable refusal, got {result:?}"),
@@ -131,4 +131,85 @@ async fn start_a_mirror_from_a_snapshot_and_fetch_the_entries_of_a_revoked_key()
     let mirror_location = format!("{location}/mirror-1001");
     assert_intact(center, &mirror_location, &mirror_location, group.size).await;
     assert_intact(center, &mirror_path, &mirror_location, group.size).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn report_a_replaced_disk_as_incomplete_until_it_holds_the_active_log() {
+    let mut center = TestCenter::start_processes().await;
+    commit_records(&center, 3, 100).await;
+    center.kill_process(1);
+    center.cluster.wipe_data(get_process_id(1)).unwrap();
+    (2..=7).for_each(|number| center.supervisor.pause_process(get_process_id(number)).unwrap());
+    center.start_process(1);
+    assert!(is_incomplete(&center, 1).await, "an empty disk is complete");
+    (2..=7).for_each(|number| center.supervisor.resume_process(get_process_id(number)).unwrap());
+    wait_until("the log is complete", async || !is_incomplete(&center, 1).await).await;
+    assert_eq!(center.get_status(1).await.size, 300);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn report_a_replaced_archive_as_incomplete_until_it_holds_its_shards() {
+    let mut group = ArchivedGroup::start(TestCenter::create());
+    group.release_entries(8).await;
+    group.form_group(2).await;
+    let objects = open_object_store(&group.locations[0]).unwrap();
+    let names = ["shard-00000000", "shard-00000001", "group"].map(|name| format!("epoch-0/{name}"));
+    wait_until("the archive is complete", async || !is_incomplete(&group.center, 1).await).await;
+    group.center.kill_process(1);
+    names.iter().for_each(|name| objects.delete_object(name).unwrap());
+    // The last shard cannot be rebuilt while its peers are hidden, and the validators cannot serve their entries.
+    let hide_shard = |location: &String| {
+        let peer = open_object_store(location).unwrap();
+        let shard = peer.read_object(&names[1], None).unwrap().unwrap();
+        peer.delete_object(&names[1]).unwrap();
+        (peer, shard)
+    };
+    let hidden_shards = Vec::from_iter(group.locations[1..].iter().map(hide_shard));
+    group.center.start_process(1);
+    group.center.wait_until_ready([1]).await;
+    assert!(is_incomplete(&group.center, 1).await, "an archive without its shards is complete");
+    hidden_shards.into_iter().for_each(|(peer, shard)| peer.write_object(&names[1], shard).unwrap());
+    wait_until("the archive is complete", async || !is_incomplete(&group.center, 1).await).await;
+    assert!(names.iter().all(|name| objects.read_object(name, None).unwrap().is_some()));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn serve_control_entries_and_idle_clients_before_the_prefix_is_fetched() {
+    let mut group = ArchivedGroup::start(TestCenter::create());
+    let governance = group.center.fleet.sign_governance(9, Vec::new());
+    for (client, entry) in [
+        (FleetSpec::FIRST_OPERATOR, Entry::Governance(Box::new(governance))),
+        (CLIENTS[1], create_digests(0).remove(0)),
+    ] {
+        group.center.create_client(client, NUMBERS).open_submitter(CENTER).submit_entries(vec![entry]).await.unwrap();
+        group.size += 1;
+    }
+    group.release_entries(36).await;
+    group.form_group(9).await;
+    let submitter = group.center.create_client(CLIENTS[0], NUMBERS).open_submitter(CENTER);
+    replace_disk(&mut group, 1, true).await;
+    assert!(has_logged(&group.center, get_process_id(1), SNAPSHOT_MESSAGE));
+    submitter.submit_entries(create_digests(1)).await.unwrap();
+
+    let location = EntryLocation { log: LOG, index: 0 };
+    for loses_file in [false, true] {
+        if loses_file {
+            group.center.kill_process(1);
+            fs::write(get_log_path(&group.center, 1).join("pinned-prefix"), "damaged").unwrap();
+            group.center.start_process(1);
+        }
+        let finds_governance = async || {
+            let mut connection = group.center.connect_client(FleetSpec::AUDITOR, 1).await;
+            let result = connection.send_request(Request::FindGovernance { log: LOG, skip_count: 0 }).await;
+            result == Ok(Response::Locations(vec![location]))
+        };
+        wait_until("the validator has indexed the earlier control entries", finds_governance).await;
+        wait_for_status(&group.center, 1, 0, None, Ok(EntryStatus::RootFinal)).await;
+    }
+
+    [6, 7].into_iter().for_each(|number| group.center.kill_process(number));
+    let client = group.center.create_client(CLIENTS[1], NUMBERS);
+    let newest = wait_for_value("a quorum answers", async || client.find_submission(LOG, CLIENTS[1], None).await.ok());
+    assert_eq!(newest.await.unwrap().0.index, 1);
+    assert!(is_incomplete(&group.center, 1).await);
 }

@@ -26,6 +26,7 @@ pub(crate) struct ClientState {
     pub scheduler: Arc<Mutex<Scheduler>>,
     /// Per center, the index of the validator that gave the last usable answer.
     pub preferred_validators: Mutex<BTreeMap<NodeId, usize>>,
+    pub hedge_budgets: Mutex<BTreeMap<NodeId, crate::query::HedgeBudget>>,
     /// Per center, when a read that a command lookup can do without last timed out.
     pub timeout_times: Mutex<BTreeMap<NodeId, Duration>>,
     /// Per center, the connections that relayed submissions have used.
@@ -44,12 +45,13 @@ impl Client {
         let clock = session.0.clock.clone();
         let scheduler = Arc::<Mutex<Scheduler>>::default();
         let mut machine = ClientMachine { clock, scheduler: scheduler.clone(), tasks: Default::default() };
-        let (preferred_validators, timeout_times, idle_routes) = Default::default();
+        let (preferred_validators, hedge_budgets, timeout_times, idle_routes) = Default::default();
         let client = Self(Arc::new(ClientState {
             session,
             signer,
             scheduler,
             preferred_validators,
+            hedge_budgets,
             timeout_times,
             idle_routes,
         }));

@@ -31,7 +31,9 @@ fn find_held_size(status: &ValidatorStatus, log: LogId) -> Option<u64> {
         return Some(copies.find(|copy| copy.is_full_copy())?.size);
     }
     if log == status.log {
-        return (!status.is_forked).then_some(status.size);
+        // It is listed without a lag while it may be incomplete.
+        let size = copies.find(|copy| !copy.is_full_copy()).map_or(status.size, |copy| copy.size);
+        return (!status.is_forked).then_some(size);
     }
     // Only an earlier epoch that may be incomplete is listed.
     (log < status.log).then(|| copies.next().map_or(u64::MAX, |copy| copy.size))

@@ -1,5 +1,9 @@
 //! Asks a center's validators until enough of them have given a usable answer.
 
+mod hedge_budget;
+
+pub(crate) use hedge_budget::HedgeBudget;
+
 use crate::channel::Channel;
 use crate::session::ValidatorSlot;
 use crate::{Client, ClientError};
@@ -15,6 +19,9 @@ use std::time::Duration;
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(5);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// The bounds of the delay after [`Refusal::Overloaded`]. The other validators are asked meanwhile.
+const MIN_OVERLOAD_DELAY: Duration = Duration::from_millis(250);
+const MAX_OVERLOAD_DELAY: Duration = Duration::from_secs(2);
 
 /// Whom to ask, and how many answers are needed.
 #[derive(Clone, Copy)]
@@ -183,14 +190,21 @@ impl Client {
         let slots = self.get_session().get_slots(center)?;
         let timeouts = self.get_timeouts();
         let deadline = self.get_time() + timeouts.request + query.server_wait;
+        // A quorum needs most validators anyway, and the wait of a server is no sign of its load.
+        let has_budget = query.agreement == Agreement::One && query.server_wait.is_zero();
         let run_attempt = |index: usize, delay: Duration| {
             let attempt = &attempt;
             async move {
                 self.sleep_for(delay).await;
                 let result = match self.get_channel(&slots[index]).await {
                     Ok(channel) => {
-                        let key = channel.key;
-                        attempt(channel).await.map(|answer| (key, answer)).map_err(|error| (Some(key), error))
+                        let (key, started_at) = (channel.key, self.get_time());
+                        let result = attempt(channel).await;
+                        if has_budget && result.is_ok() {
+                            let latency = self.get_time().saturating_sub(started_at);
+                            self.0.hedge_budgets.lock().entry(center).or_default().record_answer(latency);
+                        }
+                        result.map(|answer| (key, answer)).map_err(|error| (Some(key), error))
                     }
                     Err(error) => Err((None, error)),
                 };
@@ -208,12 +222,13 @@ impl Client {
         let mut attempts: FuturesUnordered<_> =
             remaining_indexes.by_ref().take(initial_count).map(|index| run_attempt(index, Duration::ZERO)).collect();
         let mut tally = Tally { answers: BTreeMap::new(), failures: BTreeMap::new() };
+        let mut attempted_at = self.get_time();
         loop {
             let hedge_delay =
                 if remaining_indexes.len() > 0 { timeouts.failover + query.server_wait } else { Duration::MAX };
             let timeout = deadline.saturating_sub(self.get_time()).min(hedge_delay);
             let finished = self.limit_time(timeout, attempts.by_ref().chain(pending()).next()).await.flatten();
-            let mut is_progress = false;
+            let mut adds_validator = true;
             match finished {
                 Some((index, _, Ok((_, answer)))) if query.agreement == Agreement::One => {
                     self.0.preferred_validators.lock().insert(center, index);
@@ -222,15 +237,24 @@ impl Client {
                 Some((index, _, Ok(answer))) => {
                     tally.failures.remove(&index);
                     tally.answers.insert(index, answer);
-                    is_progress = true;
+                    adds_validator = false;
                 }
                 Some((_, _, Err((_, error @ ClientError::ConflictingHeads { .. })))) => return Err(error),
                 Some((index, delay, Err(failure))) => {
                     self.get_session().record_failure(&slots[index].address, &failure.1);
+                    let delay = match failure.1 {
+                        ClientError::Refused(Refusal::Overloaded) => {
+                            (delay * 2).clamp(MIN_OVERLOAD_DELAY, MAX_OVERLOAD_DELAY)
+                        }
+                        _ => (delay * 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY),
+                    };
                     tally.failures.insert(index, failure);
-                    let delay =
-                        (delay * 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY).max(query.server_wait * slots.len() as u32);
+                    let delay = delay.max(query.server_wait * slots.len() as u32);
                     attempts.push(run_attempt(index, delay));
+                }
+                None if has_budget => {
+                    let elapsed = self.get_time().saturating_sub(attempted_at);
+                    adds_validator = self.0.hedge_budgets.lock().entry(center).or_default().acquire_hedge(elapsed);
                 }
                 None => {}
             }
@@ -251,7 +275,8 @@ impl Client {
                 let failures = tally.describe_failures(slots);
                 return Err(ClientError::Timeout { center, timeout_ms, failures });
             }
-            if !is_progress {
+            if adds_validator {
+                attempted_at = self.get_time();
                 attempts.extend(remaining_indexes.next().map(|index| run_attempt(index, Duration::ZERO)));
             }
         }

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use orbital_merkle::{CompactRange, hash_leaf};
 use orbital_protocol::ledger::{EntryBatch, EntryLocation, MAX_BATCH_ENTRY_COUNT, Refusal, Request, ValidatorStatus};
 use orbital_protocol::{CheckpointCertificate, Hash, Leaf, LogId, NodeId, PrincipalId, ValidatorId, codec};
-use orbital_protocol::{FleetFormat, ledger::ValidatorDiagnostics};
+use orbital_protocol::{FleetFormat, ledger::Response, ledger::ValidatorDiagnostics};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -180,6 +180,7 @@ impl Client {
         sequence: Option<u64>,
         needs_closing: bool,
     ) -> Result<Option<(EntryLocation, Leaf)>, ClientError> {
+        let newest_answer = &parking_lot::Mutex::new(None::<(EntryLocation, Leaf)>);
         let fetch_location = |channel: Arc<Channel>| async move {
             if needs_closing {
                 let request = Request::FindSubmission { log, client: PrincipalId::LEDGER, sequence: Some(0) };
@@ -201,8 +202,25 @@ impl Client {
             Ok(Some((start, leaf)))
         };
         let fetch_answer = |channel| async move {
-            match fetch_location(channel).await {
+            match fetch_location(Arc::clone(&channel)).await {
                 Err(error) if error.is_ruling() => Ok(Err(error)),
+                // A validator that cannot read the newest submission, as after a start from a snapshot, still knows
+                // whether one follows that which another validator has proven.
+                Err(error @ ClientError::Refused(Refusal::StorageFailure(_))) if sequence.is_none() => {
+                    let Some((location, leaf)) = newest_answer.lock().clone() else { return Err(error) };
+                    let request = Request::FindSubmission { log, client, sequence: Some(leaf.sequence + 1) };
+                    match channel.send_request(request).await {
+                        Ok(Response::Location(None)) => Ok(Ok(Some((location, leaf)))),
+                        _ => Err(error),
+                    }
+                }
+                Ok(Some(answer)) => {
+                    let mut newest = newest_answer.lock();
+                    if newest.as_ref().is_none_or(|(location, _)| location.index < answer.0.index) {
+                        *newest = Some(answer.clone());
+                    }
+                    Ok(Ok(Some(answer)))
+                }
                 result => result.map(Ok),
             }
         };

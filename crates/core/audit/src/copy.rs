@@ -34,6 +34,21 @@ impl LogCopy {
         }
     }
 
+    /// Describes the damaged objects that a read of the records from `offset` on does not show: those that it does not
+    /// need, and those for which the other archives of a group stand in.
+    pub fn list_object_errors(&self, offset: u64) -> Result<Vec<StorageError>, StorageError> {
+        let (archive, end_offset) = match self {
+            Self::Store(reader) => (reader.get_archive(), reader.get_released_offset()),
+            Self::Archive { archive, byte_count, .. } => (Some(archive), *byte_count),
+        };
+        let Some(archive) = archive else { return Ok(Vec::new()) };
+        let mut errors = archive.list_metadata_errors()?;
+        let part_numbers = archive.list_group_parts(offset.min(end_offset)..end_offset)?;
+        let part_errors = part_numbers.into_par_iter().map(|part_number| archive.find_part_error(part_number));
+        errors.extend(part_errors.filter_map(Result::transpose).collect::<Result<Vec<_>, _>>()?);
+        Ok(errors)
+    }
+
     /// Lists the unverified governance entries from `offset` up to the first corrupt record.
     pub fn list_operations(&self, mut offset: u64) -> Result<Vec<LoggedOperation>, StorageError> {
         let mut operations = Vec::new();

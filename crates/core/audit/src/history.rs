@@ -10,7 +10,7 @@ pub struct HistoryCollector {
     query: HistoryQuery,
     /// Verified. Newest first.
     heads: Vec<RootSnapshot>,
-    witnessed_anchors: WitnessedAnchors,
+    witnessed_anchors: Vec<RootAnchor>,
     verifier: RootVerifier,
     logs: Vec<SparseLog>,
 }
@@ -36,12 +36,13 @@ impl HistoryCollector {
         heads.push(genesis.create_snapshot());
         heads.iter().try_for_each(|head| verifier.verify_snapshot(head))?;
         heads.sort_by_key(|head| std::cmp::Reverse(head.head.header.get_position()));
-        Ok(Self { query, heads, witnessed_anchors: WitnessedAnchors::default(), verifier, logs: Vec::new() })
+        Ok(Self { query, heads, witnessed_anchors: Vec::new(), verifier, logs: Vec::new() })
     }
 
     /// Verifies `anchor`. Call it before the records of the copy that holds the anchor.
     pub fn add_witnessed_anchor(&mut self, anchor: RootAnchor) -> Result<(), HistoryError> {
-        self.witnessed_anchors.insert_anchor(&self.verifier, &self.heads[0], anchor)?;
+        anchor.verify(&self.verifier, &self.heads[0].state.registry)?;
+        self.witnessed_anchors.push(anchor);
         Ok(())
     }
 
@@ -50,7 +51,8 @@ impl HistoryCollector {
         for record in records {
             if record.first_index == 0 {
                 let states = self.heads.iter().filter_map(|head| head.state.chain.logs.get(&log));
-                let states = states.chain(self.witnessed_anchors.get_anchor(log).map(|anchor| &anchor.state));
+                let anchors = self.witnessed_anchors.iter().filter(|anchor| anchor.get_checkpoint().log == log);
+                let states = states.chain(anchors.map(|anchor| &anchor.state));
                 self.logs.push(SparseLog {
                     log,
                     anchor_sizes: states.map(LogState::get_size).collect(),
@@ -130,9 +132,12 @@ impl SparseLog {
         self.pending_range = CompactRange::create_empty(self.pending_range.get_end());
     }
 
-    fn find_record(&self, witnessed_anchors: &WitnessedAnchors, heads: &[RootSnapshot]) -> Option<RecordProof> {
-        let witnessed_record = witnessed_anchors.get_anchor(self.log).map(|anchor| (*anchor.proof).clone());
-        witnessed_record.into_iter().chain(heads.iter().filter_map(|head| head.prove_record(self.log))).find(|proof| {
+    fn find_record(&self, witnessed_anchors: &[RootAnchor], heads: &[RootSnapshot]) -> Option<RecordProof> {
+        let anchors = witnessed_anchors.iter().filter(|anchor| anchor.get_checkpoint().log == self.log);
+        let mut proofs = Vec::from_iter(heads.iter().filter_map(|head| head.prove_record(self.log)));
+        proofs.extend(anchors.map(|anchor| (*anchor.proof).clone()));
+        proofs.sort_by_key(|proof| std::cmp::Reverse(proof.record.checkpoint.size));
+        proofs.into_iter().find(|proof| {
             let Checkpoint { size, root, .. } = proof.record.checkpoint;
             size <= self.pending_range.get_start() && compute_root(self, size) == Ok(root)
         })

@@ -37,7 +37,8 @@ pub enum AuditError {
 pub struct Auditor {
     /// Verified. Oldest first, starting with genesis.
     heads: Vec<RootSnapshot>,
-    witnessed_anchors: WitnessedAnchors,
+    /// Verified. A head can have passed one, and a copy may lack the anchor of that head.
+    witnessed_anchors: Vec<RootAnchor>,
     verifier: RootVerifier,
     keys: KeyHistory,
 }
@@ -61,7 +62,7 @@ impl Auditor {
         Ok(Self {
             keys: KeyHistory { context: verifier.get_context().clone(), registries },
             heads,
-            witnessed_anchors: WitnessedAnchors::default(),
+            witnessed_anchors: Vec::new(),
             verifier,
         })
     }
@@ -69,7 +70,8 @@ impl Auditor {
     /// Verifies `anchor`. The audit requires its log to hold it.
     pub fn add_witnessed_anchor(&mut self, anchor: RootAnchor) -> Result<(), AuditError> {
         let head = self.heads.last().expect("heads starts with genesis");
-        self.witnessed_anchors.insert_anchor(&self.verifier, head, anchor).map_err(AuditError::InvalidAnchor)?;
+        anchor.verify(&self.verifier, &head.state.registry).map_err(AuditError::InvalidAnchor)?;
+        self.witnessed_anchors.push(anchor);
         Ok(())
     }
 
@@ -106,11 +108,12 @@ impl Auditor {
             start.frontier.get_end() < final_size
                 && copy.is_some_and(|copy| start.record_offset < copy.get_byte_count())
         });
-        let witnessed_state = self.witnessed_anchors.get_anchor(log).map(|anchor| &anchor.state);
-        let states = witnessed_state.into_iter().chain(states);
+        let final_sizes = states.clone().map(LogState::get_size).collect();
+        let witnessed_anchors = self.witnessed_anchors.iter().filter(|anchor| anchor.get_checkpoint().log == log);
+        let states = witnessed_anchors.map(|anchor| &anchor.state).chain(states);
         let anchors = states.map(|state| state.frontier.clone()).filter(|anchor| anchor.get_end() > 0).collect();
         let mut scan = Scan::new(log, anchors, start.cloned().unwrap_or_default());
-        scan.witnessed_size = witnessed_state.map(LogState::get_size);
+        scan.final_sizes = final_sizes;
         self.audit_branch(scan, copy, receipt, visit_records)
     }
 

@@ -61,9 +61,10 @@ pub(crate) struct Scan {
     /// The position before the record that holds the last entry of the largest final anchor that has matched.
     final_position: ScanPosition,
     pub root_final_count: u64,
-    /// The size of the largest anchor, if only a witnessed header proves it.
-    pub witnessed_size: Option<u64>,
-    witnessed_count: u64,
+    /// The sizes of the anchors of final heads. Only a witnessed header proves each of the others.
+    pub final_sizes: Vec<u64>,
+    /// The size of the largest anchor of either kind that has matched.
+    matched_size: u64,
     unverified_signature_count: u64,
     /// The first of those signatures.
     unknown_key: Option<Finding>,
@@ -80,6 +81,7 @@ impl Scan {
     pub fn new(log: LogId, mut anchors: Vec<CompactRange>, start: ScanPosition) -> Self {
         let skipped_count = start.frontier.get_end();
         anchors.retain(|anchor| anchor.get_end() > skipped_count);
+        anchors.sort_by_key(|anchor| std::cmp::Reverse(anchor.get_end()));
         Self {
             log,
             anchors,
@@ -87,8 +89,8 @@ impl Scan {
             skipped_count,
             final_position: start,
             root_final_count: skipped_count,
-            witnessed_size: None,
-            witnessed_count: 0,
+            final_sizes: Vec::new(),
+            matched_size: skipped_count,
             unverified_signature_count: 0,
             unknown_key: None,
             is_orphaned: false,
@@ -186,9 +188,8 @@ impl Scan {
                 let indexes = self.root_final_count.max(index << level).min(size - 1)..(index + 1) << level;
                 return Err(Finding { indexes, cause: Cause::Anchor { anchor_size: size } });
             }
-            if self.witnessed_size == Some(size) {
-                self.witnessed_count = size - self.root_final_count;
-            } else {
+            self.matched_size = size;
+            if self.final_sizes.contains(&size) {
                 self.root_final_count = size;
             }
         }
@@ -206,7 +207,7 @@ impl Scan {
             entry_count: size,
             root: self.position.frontier.compute_root().expect("the frontier starts at index 0"),
             root_final_count: self.root_final_count,
-            witnessed_count: self.witnessed_count,
+            witnessed_count: self.matched_size - self.root_final_count,
             unverified_signature_count: self.unverified_signature_count,
             skipped_count: self.skipped_count,
             finding,

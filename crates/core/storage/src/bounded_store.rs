@@ -8,7 +8,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 /// The most unfinished requests of a store with a timeout, and so the most threads that wait for its answers.
-pub const MAX_REQUEST_COUNT: usize = 8;
+pub const MAX_REQUEST_COUNT: usize = 48;
 /// A further request is refused once none of those has succeeded for this part of the timeout.
 const PERMIT_TIMEOUT_DIVISOR: u32 = 6;
 /// Once no request has succeeded for a whole timeout, each caller waits only this part of it.
@@ -49,6 +49,7 @@ impl BoundedStore {
 
     fn run_request<T: Send + 'static>(
         &self,
+        timeout_start: Instant,
         request: impl FnOnce(&dyn ObjectStore) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let started_at = Instant::now();
@@ -77,7 +78,7 @@ impl BoundedStore {
             if let Ok(result) = results.try_recv() {
                 return result;
             }
-            let waiting_since = state.unanswered_since.map_or(started_at, |time| time.min(started_at));
+            let waiting_since = state.unanswered_since.map_or(timeout_start, |time| time.min(timeout_start));
             let compute_deadline =
                 |timeout: Duration| (waiting_since + timeout).max(started_at + timeout / OUTAGE_TIMEOUT_DIVISOR);
             self.wait_for_change(&mut state, self.timeout.map(compute_deadline))?;
@@ -111,16 +112,21 @@ impl ObjectStore for BoundedStore {
 
     fn read_object(&self, name: &str, range: Option<Range<u64>>) -> io::Result<Option<Vec<u8>>> {
         let name = name.to_owned();
-        self.run_request(move |objects| objects.read_object(&name, range))
+        self.run_request(Instant::now(), move |objects| objects.read_object(&name, range))
+    }
+
+    fn read_object_since(&self, name: &str, range: Range<u64>, started_at: Instant) -> io::Result<Option<Vec<u8>>> {
+        let name = name.to_owned();
+        self.run_request(started_at, move |objects| objects.read_object(&name, Some(range)))
     }
 
     fn write_object(&self, name: &str, bytes: Vec<u8>) -> io::Result<()> {
         let name = name.to_owned();
-        self.run_request(move |objects| objects.write_object(&name, bytes))
+        self.run_request(Instant::now(), move |objects| objects.write_object(&name, bytes))
     }
 
     fn delete_object(&self, name: &str) -> io::Result<()> {
         let name = name.to_owned();
-        self.run_request(move |objects| objects.delete_object(&name))
+        self.run_request(Instant::now(), move |objects| objects.delete_object(&name))
     }
 }

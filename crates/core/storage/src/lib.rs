@@ -17,7 +17,10 @@ mod directory;
 pub mod disk;
 pub mod durable_file;
 mod error;
+#[cfg(feature = "object-stores")]
+mod group_member;
 mod item_file;
+pub mod local_reads;
 #[cfg(feature = "object-stores")]
 pub mod location_records;
 mod lock;

@@ -1,6 +1,7 @@
 //! [`crate::archive::ObjectStore`] on an S3-compatible server or in a directory.
 
 use crate::archive::{LogArchive, ObjectStore};
+use crate::group_member::GroupMember;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::client::{HttpError, HttpErrorKind};
 use object_store::local::LocalFileSystem;
@@ -120,8 +121,16 @@ pub fn open_group_member(location: &str, policy: RetryPolicy) -> Result<Arc<dyn 
 
 /// Returns the objects of `epoch` for a tool, which finds the shards of old entries through the archive itself.
 pub fn open_log_archive(objects: Arc<dyn ObjectStore>, epoch: u32) -> LogArchive {
-    let open_member = |location: &str| open_group_member(location, RetryPolicy::Brief).map_err(io::Error::other);
-    LogArchive::new(objects, epoch).with_stored_group(open_member)
+    open_log_archive_in_group(objects, epoch, Vec::new())
+}
+
+/// Like [`open_log_archive`]. `locations`, if there are any, are the current ones of the archive's group, in their order.
+pub fn open_log_archive_in_group(objects: Arc<dyn ObjectStore>, epoch: u32, locations: Vec<String>) -> LogArchive {
+    let open_member = |location: &str| -> io::Result<Arc<dyn ObjectStore>> {
+        let objects = open_group_member(location, RetryPolicy::Brief).map_err(io::Error::other)?;
+        Ok(Arc::new(GroupMember { objects }))
+    };
+    LogArchive::new(objects, epoch).with_stored_group(open_member, locations)
 }
 
 /// Performs no I/O. Each request fails while the directory `location` does not exist.
@@ -138,6 +147,8 @@ fn open_bucket(bucket_and_prefix: &str, policy: RetryPolicy) -> Result<Arc<dyn o
     }
     // Object Lock refuses an upload without a checksum.
     let mut builder = AmazonS3Builder::from_env().with_checksum_algorithm(Checksum::SHA256);
+    // The library would delete a single object through `DeleteObjects`, which some servers lack.
+    builder = builder.with_disable_bulk_delete(true);
     if std::env::var_os("AWS_TIMEOUT").is_none() {
         builder = builder.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), REQUEST_TIMEOUT);
     }

@@ -58,7 +58,7 @@ pub trait IndexedLog: RecordSource {
         false
     }
 
-    /// Returns whether some control entries are in an archive only, where each costs a request.
+    /// Returns whether some control entries are not on the disk: in an archive only, or before the snapshot.
     fn lacks_pinned_pages(&self) -> bool {
         false
     }

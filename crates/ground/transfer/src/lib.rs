@@ -36,5 +36,5 @@ pub use replicator::{
     BranchView, LogWrite, MirrorProgress, Replicator, ReplicatorConfig, ReplicatorEffects, STRIPE_DURATION,
     SURVEY_TIMEOUT,
 };
-pub use snapshot::{LogSnapshot, SnapshotOffers};
+pub use snapshot::{LogSnapshot, ProvenLeaf, SnapshotOffers};
 pub use trust::{CopyTally, CopyVerdict};

@@ -1,6 +1,6 @@
 //! The requests and responses of the transfer protocol. Each request names its log on the wire.
 
-use crate::{CertifiedChunk, ChunkRequest, LogSnapshot, RecordChunk, RecordSource};
+use crate::{CertifiedChunk, ChunkRequest, LogSnapshot, ProvenLeaf, RecordChunk, RecordSource};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_merkle::{Hash, PrefixProof};
 use orbital_protocol::{
@@ -103,6 +103,11 @@ pub enum LogRequest {
     Snapshot {
         max_size: u64,
     },
+    /// The control entries from `from_index` among the first `tree_size` entries.
+    ControlLeaves {
+        from_index: u64,
+        tree_size: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -122,6 +127,7 @@ pub enum LogResponse {
     Complete,
     MatchingAnchor(Box<RootAnchor>),
     Snapshot(LogSnapshot),
+    ControlLeaves(Vec<ProvenLeaf>),
 }
 
 /// What a source claims to hold. Only the receipt can be verified.

@@ -4,10 +4,15 @@
 //! has the indexes to serve them. A quorum of equal offers then includes enough honest validators to rebuild those records,
 //! whichever others fail. It also vouches for what no tree covers: the sequence numbers and the offsets.
 
-use crate::trust::list_trusted_sets;
+use crate::{IndexedLog, trust::list_trusted_sets};
 use borsh::{BorshDeserialize, BorshSerialize};
-use orbital_protocol::{Checkpoint, Ed25519PublicKey, LogId, Registry};
+use orbital_merkle::{Hash, MerkleError, prove_inclusion, verify_inclusion};
+use orbital_protocol::{Checkpoint, Ed25519PublicKey, Leaf, LogId, Registry, codec};
 use std::collections::BTreeMap;
+
+const MAX_PAGE_LEAF_COUNT: usize = 1024;
+/// With one more leaf, a page is no larger than a chunk.
+const PAGE_BYTES: usize = 512 << 10;
 
 /// What a log needs to continue after the root-final entries of `tree`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -15,6 +20,37 @@ pub struct LogSnapshot {
     pub tree: Checkpoint,
     /// The storage's encoding of its state, which is the same at every honest validator.
     pub state: Vec<u8>,
+}
+
+/// A control entry before a snapshot, with its inclusion proof in the tree of that snapshot.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ProvenLeaf {
+    pub index: u64,
+    pub leaf: Leaf,
+    pub inclusion: Vec<Hash>,
+}
+
+impl ProvenLeaf {
+    /// Answers [`LogRequest::ControlLeaves`](crate::LogRequest::ControlLeaves). It may wait for the disk.
+    pub fn read_page(source: &impl IndexedLog, from_index: u64, tree_size: u64) -> Result<Vec<Self>, MerkleError> {
+        let mut leaves = Vec::new();
+        let mut page_bytes = 0;
+        for index in source.read_control_indexes(from_index, MAX_PAGE_LEAF_COUNT)? {
+            if index >= tree_size || page_bytes >= PAGE_BYTES {
+                break;
+            }
+            let inclusion = prove_inclusion(source, index, tree_size)?;
+            let proven = Self { index, leaf: source.read_leaf(index)?, inclusion };
+            page_bytes += codec::get_encoded_size(&proven);
+            leaves.push(proven);
+        }
+        Ok(leaves)
+    }
+
+    pub fn is_control_entry_of(&self, tree: &Checkpoint) -> bool {
+        self.leaf.entry.is_control()
+            && verify_inclusion(self.leaf.compute_hash(), self.index, tree.size, &self.inclusion, tree.root).is_ok()
+    }
 }
 
 /// The answers to one [`LogRequest::Snapshot`](crate::LogRequest::Snapshot), by sender.

@@ -3,7 +3,7 @@
 use crate::{BranchReader, EpochView, NodeView};
 use orbital_protocol::{Ed25519PublicKey, EpochStatus, LogId};
 use orbital_transfer::{
-    CertifiedChunk, LogRequest, LogResponse, LogSummary, MAX_CONTROL_PAGE_COUNT, serve_tree_request,
+    CertifiedChunk, LogRequest, LogResponse, LogSummary, MAX_CONTROL_PAGE_COUNT, ProvenLeaf, serve_tree_request,
 };
 
 impl<Reader: BranchReader> NodeView<Reader> {
@@ -98,6 +98,9 @@ impl<Reader: BranchReader> EpochView<Reader> {
                 chunk.map(Box::new).map(LogResponse::CertifiedRecords)
             }
             LogRequest::Snapshot { max_size } => branch.reader.read_safe_snapshot(*max_size).map(LogResponse::Snapshot),
+            LogRequest::ControlLeaves { from_index, tree_size } => {
+                ProvenLeaf::read_page(&branch.reader, *from_index, *tree_size).ok().map(LogResponse::ControlLeaves)
+            }
             LogRequest::Branches => Some(LogResponse::Branches(self.list_branch_receipts().cloned().collect())),
             LogRequest::OnBranch { tree, request } => {
                 Some(serve_tree_request(&self.find_branch(tree)?.reader, request))

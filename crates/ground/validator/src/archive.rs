@@ -19,7 +19,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-/// Below the time after which a mirror counts as lagging, because the transfers of all logs share their threads.
+/// Well below a client's timeout, so that it can ask other validators.
 const READ_TIMEOUT: Duration = Duration::from_secs(3);
 /// A failure is reported for this long, and a step counts as failing after it. Each archiver repeats its requests sooner.
 const FAILURE_PERIOD: Duration = Duration::from_secs(60);

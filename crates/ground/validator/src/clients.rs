@@ -1,8 +1,8 @@
 //! Serves [`Service::Ledger`] and [`Service::Receipts`]. One task per connection reads requests and writes the answers.
 
 use crate::archive::Archive;
-use crate::disk_origin::DiskOrigin;
-use crate::node::{Node, run_blocking};
+use crate::incomplete_logs::add_incomplete_logs;
+use crate::node::Node;
 use anyhow::Context;
 use orbital_ledger::SharedSubmission;
 use orbital_net::{
@@ -10,7 +10,6 @@ use orbital_net::{
     ledger::{ClientMessage, Refusal, Request, Response, ServerMessage},
     raise_connection_limit,
 };
-use orbital_protocol::ledger::{MirrorStatus, ValidatorStatus};
 use orbital_protocol::{LogId, MAX_SUBMISSION_BYTES, PrincipalId, Registry};
 use orbital_validator_proto::{AnswerEncoder, ClientRead, ReadEffects, SubmissionReply};
 use parking_lot::Mutex;
@@ -141,28 +140,6 @@ pub(crate) async fn serve_client(node: Arc<Node>, connection: Connection, client
     }
 }
 
-/// Lists each log of which replaced validators may hold more as incomplete, unless this disk has once had all that they hold.
-fn add_awaited_logs(node: &Node, status: &mut ValidatorStatus) {
-    if node.disk_origin.get_origin() != (DiskOrigin::First { awaits_predecessors: true }) {
-        return;
-    }
-    let view = node.get_view();
-    let registry = &view.snapshot.state.registry;
-    // The same validators can have run several epochs.
-    let is_destroyed = |log: LogId| {
-        let has_same_validators =
-            |&epoch| registry.get_validators(LogId { epoch, ..log }) == registry.get_validators(log);
-        node.config.destroyed_epochs.iter().any(has_same_validators)
-    };
-    for (&log, copy) in &view.copies {
-        if view.find_awaited_predecessors(log).is_some_and(|predecessor_log| !is_destroyed(predecessor_log))
-            && status.mirrors.iter().all(|listed| listed.log != log || (listed.is_full_copy() && log != status.log))
-        {
-            status.mirrors.push(MirrorStatus { log, size: copy.get_matching_size(), lag_ms: None });
-        }
-    }
-}
-
 impl ClientConnection {
     async fn read_until_revoked(&self, reader: FrameReader, key: PeerKey) -> anyhow::Result<()> {
         tokio::select! {
@@ -223,14 +200,14 @@ impl ClientConnection {
         };
         permits.acquire_permits().await;
         let node = self.node.clone();
-        let reply_address = self.reply_address.clone();
+        let (client, reply_address) = (self.client, self.reply_address.clone());
         tokio::spawn(async move {
-            let mut result = answer_read(&node, ClientRead::new(mirrored_log, request), &mut permits).await;
+            let mut result = answer_read(&node, client, ClientRead::new(mirrored_log, request), &mut permits).await;
             if let Ok(Response::Status(status)) = &mut result {
                 status.scrub_error_count = node.scrub_error_count.load(Ordering::Relaxed);
                 status.available_disk_bytes = node.measure_available_disk_bytes();
                 status.is_ready &= !node.epochs.read().get(&status.log).is_some_and(|epoch| epoch.is_wal_blocked());
-                add_awaited_logs(&node, status);
+                add_incomplete_logs(&node, status);
             }
             if let Ok(Response::Diagnostics(diagnostics)) = &mut result {
                 diagnostics.archive = node.archive.as_ref().map(Archive::get_status);
@@ -277,7 +254,8 @@ impl ClientConnection {
                     Answer::Submission(SubmissionReply::Answer(answer)) => encoder.add_answer(answer),
                     Answer::Submission(SubmissionReply::Lookup(submission)) => {
                         let view = self.node.get_view();
-                        encoder.add_answer(run_blocking(move || view.find_commit(&submission)).await);
+                        let find_commit = move || view.find_commit(&submission);
+                        encoder.add_answer(self.node.read_pools.clients.run_read(find_commit).await);
                     }
                     Answer::Response(frame, permit) => {
                         frames.push(frame);
@@ -299,9 +277,15 @@ fn is_needed_for_receipt(request: &Request) -> bool {
     matches!(request, Request::GetStatus | Request::GetHead { .. } | Request::GetWitnessedAnchors { .. })
 }
 
-async fn answer_read(node: &Node, mut read: ClientRead, permits: &mut RequestPermits) -> Result<Response, Refusal> {
+async fn answer_read(
+    node: &Node,
+    client: PrincipalId,
+    mut read: ClientRead,
+    permits: &mut RequestPermits,
+) -> Result<Response, Refusal> {
     let mut views = node.view.subscribe();
     let mut requested_log = None;
+    let mut needs_archive = false;
     loop {
         views.mark_unchanged();
         let effects = read.poll_effects(node.read_clocks(), &node.get_view());
@@ -311,7 +295,17 @@ async fn answer_read(node: &Node, mut read: ClientRead, permits: &mut RequestPer
         }
         match effects {
             ReadEffects { answer: Some(answer), .. } => return answer,
-            ReadEffects { job: Some(job), .. } => read.handle_result(run_blocking(|| job.run_job()).await),
+            ReadEffects { job: Some(job), .. } if needs_archive => {
+                let result = node.read_pools.run_archive_read(client, || job.run_job()).await;
+                read.handle_result(result.ok_or(Refusal::Overloaded)?);
+            }
+            // Without a result, the next poll returns the job again.
+            ReadEffects { job: Some(job), .. } => {
+                match node.read_pools.clients.run_local_read(|| job.run_job()).await {
+                    Some(result) => read.handle_result(result),
+                    None => needs_archive = true,
+                }
+            }
             ReadEffects { query: Some(query), .. } => {
                 let (sender, result) = oneshot::channel();
                 node.driver.send_input(|driver| driver.handle_query(query, sender)).await;

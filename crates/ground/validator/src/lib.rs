@@ -2,7 +2,7 @@
 //!
 //! | Thread | Count | Does |
 //! |---|---|---|
-//! | `service` | 2, and a pool for disk reads | TLS handshakes, clients, gateways |
+//! | `service` | 2, and pools for disk and archive reads | TLS handshakes, clients, gateways |
 //! | `consensus` | 1 | peer sockets and the state machine; never waits for the disk |
 //! | `verify` | a pool | large batches of signatures |
 //! | `root` | 1 | verifies root heads and revocations |
@@ -14,7 +14,7 @@
 //! | `index` | 1 per checkpoint | writes a log's command index |
 //! | `maintenance` | 1 per epoch | scrubs and repairs the entry log |
 //! | `archiver` | 1 per epoch, 1 for all past ones, and one per request | uploads, releases and shards the entry log; fetches what precedes its snapshot |
-//! | `snapshot` | 1 per empty log, briefly | asks the peers for a snapshot |
+//! | `snapshot` | 1 per empty log, until it has its prefix | fetches a snapshot and the control entries before it |
 //! | `transfer` | 1 per epoch | fetches what consensus does not write: repairs, closed epochs and mirrors |
 //! | `past-*` | 3 | replace `log-sync`, `maintenance`, `finality` and `transfer` of all but a center's last two epochs |
 //!
@@ -29,10 +29,12 @@ mod endorsement_file;
 mod epoch;
 mod gateway_queue;
 mod gateways;
+mod incomplete_logs;
 mod listener;
 mod maintenance;
 mod mirror;
 mod node;
+mod read_pools;
 mod transfer;
 
 pub use epoch::{
@@ -54,7 +56,6 @@ use std::{path::Path, pin::Pin, sync::Arc};
 use tokio::signal::unix::{SignalKind, signal};
 
 const SERVICE_THREAD_COUNT: usize = 2;
-const READ_THREAD_COUNT: usize = 16;
 
 /// Replaces each authenticated connection to a peer or client before the validator uses it, for example with a relay.
 pub type ConnectionWrapper =
@@ -105,7 +106,7 @@ fn run_node(
 ) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(SERVICE_THREAD_COUNT)
-        .max_blocking_threads(READ_THREAD_COUNT)
+        .max_blocking_threads(read_pools::BLOCKING_THREAD_COUNT)
         .thread_name("service")
         .enable_all()
         .build()?;

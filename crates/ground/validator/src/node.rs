@@ -10,6 +10,7 @@ use crate::{
     epoch::Epoch,
     gateways::Gateways,
     mirror::{KnownOperations, list_mirrored_centers},
+    read_pools::ReadPools,
     transfer::{AddressBook, PeerLimits, Predecessors},
 };
 use anyhow::Context;
@@ -71,6 +72,7 @@ pub(crate) struct Node {
     pub revocations: RevocationStore,
     pub client_limits: ClientLimits,
     pub peer_limits: PeerLimits,
+    pub read_pools: ReadPools,
     pub gateways: Gateways,
     /// Replaces `config.gateways`, since it follows the file.
     pub gateway_addresses: watch::Sender<Vec<GatewayAddress>>,
@@ -111,6 +113,7 @@ impl Node {
             revocations: crate::open_revocation_store(&directory)?,
             client_limits: ClientLimits::new(),
             peer_limits: PeerLimits::default(),
+            read_pools: ReadPools::new(),
             scrub_error_count: AtomicU64::new(0),
             client_registry: watch::Sender::new(head.state.registry.clone()),
             gateway_addresses: watch::Sender::new(config.gateways.clone()),

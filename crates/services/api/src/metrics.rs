@@ -234,7 +234,7 @@ const VALIDATOR_METRICS: &[Metric<ValidatorStatus>] = &[
     ("validator_forked", "1 if the validator knows of a fork in its log", |status| Some(status.is_forked.into())),
     (
         "validator_incomplete",
-        "1 if the validator may lack acknowledged entries of an earlier epoch or a mirrored log",
+        "1 if the validator may lack acknowledged entries of a log, on its disk or in its archive",
         |status| Some(status.has_incomplete_epoch().into()),
     ),
     ("validator_available_disk_bytes", "Free space for the validator's data", |status| status.available_disk_bytes),

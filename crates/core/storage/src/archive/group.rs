@@ -2,21 +2,22 @@
 
 use super::{LogArchive, ObjectStore, discard_corrupt, get_part_name};
 use crate::StorageError;
+use crate::local_reads::check_archive_access;
 use crate::shards::{ArchiveGroup, PartShards, find_relative_location, resolve_location};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::io;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-const GROUP_NAME: &str = "group";
+pub(super) const GROUP_NAME: &str = "group";
 
 type OpenLocation = fn(&str) -> io::Result<Arc<dyn ObjectStore>>;
 
 #[derive(Clone)]
 pub(super) enum GroupSource {
     Configured(Option<ArchiveGroup>),
-    /// The `group` object, which is read at the first use.
-    Stored(OpenLocation, Arc<OnceLock<Option<ArchiveGroup>>>),
+    /// The `group` object, which is read at the first use, and the locations that replace those in it.
+    Stored(OpenLocation, Vec<String>, Arc<OnceLock<Option<ArchiveGroup>>>),
 }
 
 impl Default for GroupSource {
@@ -49,28 +50,29 @@ impl LogArchive {
         Self { group: GroupSource::Configured(group), ..self }
     }
 
-    /// Reads shards from the archives that this one names. It must have no prefix.
-    pub fn with_stored_group(self, open_location: OpenLocation) -> Self {
-        Self { group: GroupSource::Stored(open_location, Arc::default()), ..self }
+    /// Reads shards from `locations`, or, if there are none, from the archives that this one names. It must have no prefix.
+    pub fn with_stored_group(self, open_location: OpenLocation, locations: Vec<String>) -> Self {
+        Self { group: GroupSource::Stored(open_location, locations, Arc::default()), ..self }
     }
 
     pub(super) fn get_group(&self) -> Result<Option<&ArchiveGroup>, StorageError> {
-        let (open_location, group) = match &self.group {
+        let (open_location, new_locations, group) = match &self.group {
             GroupSource::Configured(group) => return Ok(group.as_ref()),
-            GroupSource::Stored(open_location, group) => (open_location, group),
+            GroupSource::Stored(open_location, locations, group) => (open_location, locations, group),
         };
         if let Some(group) = group.get() {
             return Ok(group.as_ref());
         }
         let mut stored_group = None;
         if let Some(GroupObject { locations, own_index, .. }) = self.read_value(GROUP_NAME)? {
+            let locations = if new_locations.is_empty() { &locations } else { new_locations };
             let open_member = |(index, location): (u32, &String)| {
                 if index == own_index {
                     return Ok(self.objects.clone());
                 }
                 open_location(&resolve_location(self.objects.get_location(), location))
             };
-            let members = (0..).zip(&locations).map(open_member).collect::<Result<_, _>>();
+            let members = (0..).zip(locations).map(open_member).collect::<Result<_, _>>();
             let members =
                 members.map_err(|source| StorageError::Archive { path: self.get_path(GROUP_NAME), source })?;
             stored_group = ArchiveGroup::new(members, Some(own_index as usize));
@@ -124,6 +126,7 @@ impl LogArchive {
 
     /// Returns `range` of a part from its shards or its full copy, and fewer bytes if neither has them.
     pub(super) fn read_part(&self, part_number: u64, range: Range<u64>) -> Result<Vec<u8>, StorageError> {
+        check_archive_access().map_err(|error| self.describe_failure(part_number, error))?;
         let read_full_range = || self.read_object(&get_part_name(part_number), Some(range.clone()));
         let Some(group) = self.get_group()? else { return Ok(read_full_range()?.unwrap_or_default()) };
         let mut shards = group.get_shards(self.get_object_name(&get_shard_name(part_number)), part_number);
@@ -139,7 +142,8 @@ impl LogArchive {
         if let Ok(Some(bytes)) = full_result {
             return Ok(bytes);
         }
-        let peers = shards.read_peer_headers();
+        let peers =
+            if full_result.is_err() { shards.read_peer_headers_after_failure() } else { shards.read_peer_headers() };
         let trusted_header = peers.find_trusted_header().filter(|header| Some(*header) != own_header.as_ref());
         if let Some(bytes) = trusted_header.and_then(|header| shards.read_range(header, range.clone())) {
             return Ok(bytes);
@@ -171,6 +175,6 @@ impl LogArchive {
     }
 }
 
-fn get_shard_name(part_number: u64) -> String {
+pub(super) fn get_shard_name(part_number: u64) -> String {
     format!("shard-{part_number:08}")
 }

@@ -11,6 +11,7 @@
 //! `epoch-E/successor` shows that epoch E + 1 has had objects.
 //! In a [group](crate::shards), `epoch-E/shard-N` replaces an old `epoch-E/records-N`, and `epoch-E/group` names the other archives.
 
+mod checks;
 mod group;
 
 pub(crate) use group::ShardProgress;
@@ -26,9 +27,9 @@ use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Instant;
 
 pub(crate) const PART_BYTES: u64 = 4 << 20;
-const PROBE_BYTES: u64 = 64;
 
 /// Blocking access to named objects.
 pub trait ObjectStore: Send + Sync {
@@ -40,6 +41,11 @@ pub trait ObjectStore: Send + Sync {
     fn write_object(&self, name: &str, bytes: Vec<u8>) -> io::Result<()>;
     /// Succeeds if the object does not exist.
     fn delete_object(&self, name: &str) -> io::Result<()>;
+
+    /// Like [`Self::read_object`]. If the store has a timeout, that has been running since `started_at`.
+    fn read_object_since(&self, name: &str, range: Range<u64>, _started_at: Instant) -> io::Result<Option<Vec<u8>>> {
+        self.read_object(name, Some(range))
+    }
 }
 
 /// What an archive holds of one log. The snapshot is not verified.
@@ -273,18 +279,6 @@ impl LogArchive {
         let Some(epoch) = self.epoch.checked_sub(1) else { return Ok(()) };
         let previous = Self { epoch, ..self.clone() };
         if previous.has_successor()? { Ok(()) } else { previous.write_value("successor", &()) }
-    }
-
-    /// Returns whether `range` ends with zeros in one of its parts, as it does if that part is absent or truncated.
-    pub(crate) fn may_lack_record_bytes(&self, range: Range<u64>) -> Result<bool, StorageError> {
-        for (part_number, part) in split_by_part(range) {
-            let probed_range = part.end.saturating_sub(PROBE_BYTES).max(part.start)..part.end;
-            let bytes = self.read_part(part_number, probed_range.clone())?;
-            if bytes.len() < probed_range.count() || bytes.iter().all(|byte| *byte == 0) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
     }
 
     /// Reads from the record stream without checking it. Missing bytes read as zeros, which no checksum accepts.

@@ -2,17 +2,18 @@
 //!
 //! Only records leave the disk. The tree, the indexes and the [pinned pages](super::pinned) stay.
 
+mod scrubbing;
+
 use super::format::{StreamKind, decode_records, get_record_bytes};
 use super::span::Span;
 use super::syncer::DurableLog;
 use super::{BranchUpload, LogReader, LogSyncer};
 use crate::StorageError;
-use crate::archive::{
-    ArchiveHead, ArchiveTail, LogArchive, PART_BYTES, discard_corrupt, get_part_name, is_receipt_lost,
-};
+use crate::archive::{ArchiveHead, ArchiveTail, LogArchive, PART_BYTES, discard_corrupt, is_receipt_lost};
 use orbital_protocol::{
     Checkpoint, EpochStatus, LogView, MAX_SUBMISSION_BYTES, Receipt, RootAnchor, RootSnapshot, RootVerifier,
 };
+use scrubbing::ScrubPass;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -54,10 +55,7 @@ pub struct Archiver {
     /// The released segments that may lack their file of pinned pages.
     unchecked_segments: Range<u64>,
     verifier: RootVerifier,
-    /// The record offset at which [`Self::scrub_archive`] continues.
-    scrubbed_offset: u64,
-    /// The start of the first span that the archive lacked in the current pass.
-    lost_offset: Option<u64>,
+    scrub_pass: ScrubPass,
     is_repairing: bool,
 }
 
@@ -92,8 +90,7 @@ impl Archiver {
             has_tail_object,
             unchecked_segments,
             verifier: verifier.clone(),
-            scrubbed_offset: 0,
-            lost_offset: None,
+            scrub_pass: ScrubPass::default(),
             is_repairing: false,
         })
     }
@@ -369,76 +366,13 @@ impl Archiver {
         }
         self.is_repairing = true;
         self.repair_span(&span, range.end)?;
-        Err(self.describe_loss(range.start))
-    }
-
-    /// Checks that the archive still has the next span of what was uploaded, and at the start of a pass its other objects.
-    ///
-    /// What is lost is uploaded again. A released span is reported to the [`Scrubber`](super::Scrubber) instead, which
-    /// needs a peer's copy. A pass ends with `Finished`, or with [`StorageError::Corrupt`] if it has met lost records.
-    pub fn scrub_archive(&mut self, syncer: &LogSyncer) -> Result<ArchiveProgress, StorageError> {
-        let branch = &self.reader.branch.clone();
-        let durable = match &*syncer.0.durable.lock() {
-            durable if Arc::ptr_eq(&durable.active_branch, branch) => {
-                durable.manifest.get_active_branch().state.clone()
-            }
-            _ => return Ok(ArchiveProgress::MissingAnchor),
-        };
-        if !self.may_overwrite_archive()? {
-            return Ok(ArchiveProgress::MissingAnchor);
-        }
-        if self.scrubbed_offset == 0 {
-            self.restore_metadata()?;
-        }
-        self.scrubbed_offset = self.scrubbed_offset.max(self.get_first_offset());
-        let released_offset = self.reader.get_released_offset();
-        let end_offset =
-            self.uploaded_offset.max(released_offset).min(durable.position.get_length(StreamKind::Records));
-        if self.scrubbed_offset >= end_offset {
-            self.scrubbed_offset = 0;
-            self.is_repairing = self.lost_offset.is_some();
-            return self
-                .lost_offset
-                .take()
-                .map_or(Ok(ArchiveProgress::Finished), |offset| Err(self.describe_loss(offset)));
-        }
-        let span = branch.find_span(StreamKind::Records, self.scrubbed_offset, &durable)?;
-        let Range { start, end } = span.get_range(StreamKind::Records);
-        // The pass advances also on an error, so that one span cannot hide the later ones.
-        self.scrubbed_offset = end;
-        let end = end.min(end_offset);
-        if self.archive.may_lack_record_bytes(start.max(self.get_first_offset()).min(end)..end)?
-            && self.repair_span(&span, end)?
-        {
-            self.lost_offset.get_or_insert(start);
-            self.is_repairing = true;
-        }
-        Ok(ArchiveProgress::Unfinished)
-    }
-
-    /// Returns whether records were found to be lost since the last pass of [`Self::scrub_archive`] without a loss.
-    pub fn is_repairing(&self) -> bool {
-        self.is_repairing
+        Err(self.archive.describe_part_loss(range.start))
     }
 
     /// Only a log that holds the archived anchor may overwrite the archive.
     fn may_overwrite_archive(&self) -> Result<bool, StorageError> {
         let anchor = self.head.as_ref().and_then(ArchiveHead::get_anchor);
         anchor.map_or(Ok(true), |anchor| self.reader.may_hold_checkpoint(&anchor))
-    }
-
-    fn restore_metadata(&self) -> Result<(), StorageError> {
-        self.archive.claim_epoch(self.reader.get_log_id(), &self.verifier)?;
-        self.archive.repair_branch_lists()?;
-        if let Some(head) = &self.head
-            && discard_corrupt(self.archive.read_head())?.is_none()
-        {
-            self.archive.write_head(head)?;
-        }
-        if self.has_tail_object && !self.archive.has_tail_object()? {
-            self.archive.write_tail(self.tail.as_ref())?;
-        }
-        Ok(())
     }
 
     /// Returns whether the archive's copy of `span` below `end_offset` needed a repair, which is then done or requested.
@@ -457,11 +391,6 @@ impl Archiver {
             self.archive.overwrite_record_bytes(range.start, expected)?;
         }
         Ok(is_damaged)
-    }
-
-    fn describe_loss(&self, offset: u64) -> StorageError {
-        let path = self.archive.get_path(&get_part_name(offset / PART_BYTES));
-        StorageError::Corrupt { path, offset: offset % PART_BYTES }
     }
 
     /// Writes the pinned pages of one released segment from the archive, if their file is missing or damaged.
@@ -544,6 +473,10 @@ impl LogReader {
         let _already_attached = self.branch.cold_records.archive.set(archive);
     }
 
+    pub fn get_archive(&self) -> Option<&LogArchive> {
+        self.branch.cold_records.archive.get()
+    }
+
     /// Record bytes below this offset are in the archive only.
     pub fn get_released_offset(&self) -> u64 {
         self.branch.get_released_offset()
@@ -551,7 +484,9 @@ impl LogReader {
 
     /// Returns whether the control entries of a released segment are in the archive only, as release 59c83e23 leaves them.
     pub fn lacks_pinned_pages(&self) -> bool {
-        let mut released_segments = 0..self.get_released_offset() / self.branch.format.segment_bytes;
+        let offsets = [self.branch.get_first_offset(StreamKind::Records), self.get_released_offset()];
+        let [first_number, end_number] = offsets.map(|offset| offset / self.branch.format.segment_bytes);
+        let mut released_segments = first_number..end_number;
         released_segments.any(|number| !self.branch.has_pinned_file(number).unwrap_or(false))
     }
 

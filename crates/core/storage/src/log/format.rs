@@ -137,3 +137,12 @@ pub(super) fn get_node_offset(level: u32, index: u64) -> u64 {
     let height = level - GROUP_LEVEL;
     get_group_offset(((index + 1) << height) - 1) + LOCATION_ITEM_BYTES + u64::from(height) * NODE_ITEM_BYTES
 }
+
+/// Lists the size of each item that the leaves at `indexes` add to the tree stream.
+pub(super) fn list_tree_item_sizes(indexes: Range<u64>) -> Vec<u64> {
+    let list_group_items = |group_index: u64| {
+        let nodes = std::iter::repeat_n(NODE_ITEM_BYTES, group_index.trailing_ones() as usize + 1);
+        [LOCATION_ITEM_BYTES].into_iter().chain(nodes)
+    };
+    (indexes.start >> GROUP_LEVEL..indexes.end >> GROUP_LEVEL).flat_map(list_group_items).collect()
+}

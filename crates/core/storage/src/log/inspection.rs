@@ -65,6 +65,10 @@ fn find_corrupt_span(branch: &Branch, start_offset: u64) -> Result<Option<Range<
 fn check_span(branch: &Branch, span_count: u64, state: &LogState) -> Result<Option<Range<u64>>, StorageError> {
     let span = branch.load_span(span_count, state)?;
     span.check_size()?;
+    let range = span.get_range(StreamKind::Records);
+    if !branch.list_damaged_pinned_files(range.start..range.end.min(branch.get_released_offset()))?.is_empty() {
+        return Ok(Some(span.get_indexes()));
+    }
     let read_stream = |kind| branch.get_stream(kind).read_stored_bytes(span.get_range(kind));
     let records = decode_records(&read_stream(StreamKind::Records)?, span.get_range(StreamKind::Records).start).0;
     let Ok(increment) = span.encode_records(&branch.format, &records) else { return Ok(Some(span.get_indexes())) };

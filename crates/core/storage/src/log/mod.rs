@@ -24,6 +24,7 @@ mod manifest;
 mod page;
 mod pinned;
 mod prefix;
+mod prefix_leaves;
 mod prepared;
 mod reader;
 mod scrubber;
@@ -39,6 +40,7 @@ pub use copy::BranchCopy;
 pub use format::{LogRecord, decode_records, get_record_bytes, read_record_size};
 pub use inspection::{LogInspection, inspect_log};
 pub use prefix::PrefixFiller;
+pub use prefix_leaves::PrefixLeafWriter;
 pub use prepared::PreparedBatch;
 pub use reader::LogReader;
 pub use scrubber::{Damage, ScrubOutcome, Scrubber};
@@ -142,6 +144,7 @@ impl EntryLog {
         let (branch, orphaned_branches) = open_branches(directory, &manifest, &copies, &options, &Arc::default())?;
         // A crash may have come between the release of a segment and its deletion.
         branch.get_stream(StreamKind::Records).remove_released_segment()?;
+        branch.load_prefix_leaves()?;
         let state = manifest.get_active_branch().state.clone();
         let durable = Mutex::new(DurableLog {
             store,

@@ -82,6 +82,31 @@ impl Branch {
         self.cold_records.pinned.damaged_numbers.lock().insert(record_offset / self.format.segment_bytes);
     }
 
+    /// Reads the file of each segment that starts in `record_range` again, and has the archiver rewrite the damaged ones.
+    /// Returns whether that is news to it.
+    pub fn report_damaged_pinned_files(&self, record_range: Range<u64>) -> Result<bool, StorageError> {
+        let mut has_new_damage = false;
+        for segment_number in self.list_damaged_pinned_files(record_range)? {
+            has_new_damage |= self.cold_records.pinned.damaged_numbers.lock().insert(segment_number);
+        }
+        Ok(has_new_damage)
+    }
+
+    /// Lists the segments that start in `record_range`, and whose file exists and is damaged.
+    pub fn list_damaged_pinned_files(&self, record_range: Range<u64>) -> Result<Vec<u64>, StorageError> {
+        let segment_bytes = self.format.segment_bytes;
+        let mut segment_numbers = Vec::new();
+        for segment_number in record_range.start.div_ceil(segment_bytes)..record_range.end.div_ceil(segment_bytes) {
+            let mut is_complete = false;
+            let visit_item = |_, payload: &[u8]| {
+                is_complete = matches!(codec::decode_versioned(FORMAT_VERSION, payload), Ok(PinnedItem::End));
+            };
+            let file = ItemFile::open_read_only(&self.directory, &get_file_name(segment_number), visit_item)?;
+            segment_numbers.extend((file.is_some() && !is_complete).then_some(segment_number));
+        }
+        Ok(segment_numbers)
+    }
+
     pub fn has_pinned_file(&self, segment_number: u64) -> Result<bool, StorageError> {
         Ok(self.directory.find_file(&get_file_name(segment_number), Caching::Buffered)?.is_some())
     }

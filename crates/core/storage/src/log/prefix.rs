@@ -2,6 +2,7 @@
 //!
 //! Every stream keeps the offsets of the whole log, with nothing stored below the snapshot. Reads there fail with
 //! [`StorageError::PrefixAbsent`] until a [`PrefixFiller`] has encoded the earlier records and arrived at the same state.
+//! Only the [control entries](super::prefix_leaves) are readable meanwhile.
 
 use super::branch::Branch;
 use super::encoder::{LogFormat, LogState};
@@ -90,17 +91,10 @@ impl EntryLog {
     pub fn install_snapshot(&mut self, snapshot: &LogSnapshot) -> Result<(), StorageError> {
         let branch = &self.branch;
         let format = &branch.format;
-        let is_usable = |decoded: &SnapshotState| {
-            (decoded.mark_bytes, decoded.span_bytes) == (format.mark_bytes, format.span_bytes)
-                && decoded.state.position.frontier.get_start() == 0
-                && compute_tree(format, &decoded.state) == snapshot.tree
-        };
-        let decoded = codec::decode(&snapshot.state).ok().filter(is_usable);
-        let Some(SnapshotState { state, .. }) =
-            decoded.filter(|_| self.get_size() == 0 && self.orphaned_branches.is_empty())
-        else {
+        let state = decode_snapshot(format, snapshot)?;
+        if self.get_size() > 0 || !self.orphaned_branches.is_empty() {
             return Err(RecordError::UnusableSnapshot { size: snapshot.tree.size }.into());
-        };
+        }
         let durable = &mut *self.shared.durable.lock();
         let mut manifest = durable.manifest.clone();
         let record_offset = state.position.get_length(StreamKind::Records);
@@ -116,6 +110,8 @@ impl EntryLog {
         }
         *branch.tip.write() = Tip::new(&state, Vec::new(), self.options.recent_leaf_count);
         self.state = state;
+        // The snapshot is installed either way, and `lacks_prefix_leaves` then has the file fetched again.
+        let _unreadable = branch.load_prefix_leaves();
         Ok(())
     }
 }
@@ -202,11 +198,22 @@ impl PrefixFiller {
         })?;
         if is_last {
             *branch.cold_records.first_state.write() = None;
+            let _harmless_if_left = branch.remove_prefix_leaves();
         }
         Ok(())
     }
 }
 
-fn compute_tree(format: &LogFormat, state: &LogState) -> Checkpoint {
+pub(super) fn decode_snapshot(format: &LogFormat, snapshot: &LogSnapshot) -> Result<LogState, RecordError> {
+    let is_usable = |decoded: &SnapshotState| {
+        (decoded.mark_bytes, decoded.span_bytes) == (format.mark_bytes, format.span_bytes)
+            && decoded.state.position.frontier.get_start() == 0
+            && compute_tree(format, &decoded.state) == snapshot.tree
+    };
+    let decoded = codec::decode(&snapshot.state).ok().filter(is_usable);
+    decoded.map(|decoded| decoded.state).ok_or(RecordError::UnusableSnapshot { size: snapshot.tree.size })
+}
+
+pub(super) fn compute_tree(format: &LogFormat, state: &LogState) -> Checkpoint {
     Checkpoint { log: format.log, size: state.position.get_size(), root: state.position.compute_root() }
 }

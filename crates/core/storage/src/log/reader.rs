@@ -92,8 +92,11 @@ impl LogReader {
 
     /// Returns the indexes of [`Self::read_control_leaves`], without reading a record.
     pub fn read_control_indexes(&self, from_index: u64, max_count: usize) -> Result<Vec<u64>, StorageError> {
-        if from_index < self.branch.get_first_index() {
-            return Err(self.branch.describe_absent_prefix());
+        let first_index = self.branch.get_first_index();
+        if from_index < first_index {
+            let mut indexes = self.branch.list_prefix_indexes(from_index, max_count)?;
+            indexes.extend(self.read_control_indexes(first_index, max_count - indexes.len())?);
+            return Ok(indexes);
         }
         let numbers =
             self.branch.search_items(StreamKind::Control, CONTROL_ITEM_BYTES, |index: &u64| *index < from_index)?;
@@ -149,6 +152,9 @@ impl LogReader {
     }
 
     fn load_leaf(&self, index: u64) -> Result<Leaf, StorageError> {
+        if index < self.branch.get_first_index() {
+            return self.branch.read_prefix_leaf(index);
+        }
         Ok(self
             .branch
             .load_page(index, PageContent::Record)?
@@ -172,7 +178,7 @@ impl LogReader {
         if let Some(first) = self.branch.get_first_state().filter(|first| index < first.position.get_size() >> level) {
             let mut subtrees = first.position.frontier.list_subtrees();
             let subtree = subtrees.find(|subtree| (subtree.0, subtree.1) == (level, index));
-            return subtree.map(|(.., hash)| hash).ok_or_else(|| self.branch.describe_absent_prefix());
+            return subtree.map_or_else(|| self.branch.read_prefix_node(level, index), |(.., hash)| Ok(hash));
         }
         if level >= GROUP_LEVEL {
             return self.branch.read_stored_node(level, index);
@@ -197,6 +203,9 @@ impl LogView for LogReader {
     }
 
     fn read_time(&self, index: u64) -> Result<MissionTime, SourceError> {
+        if index < self.branch.get_first_index() {
+            return Ok(self.branch.read_prefix_leaf(index)?.time);
+        }
         Ok(self.branch.load_page(index, PageContent::Record)?.get_record(index).time)
     }
 }
@@ -229,7 +238,7 @@ impl IndexedLog for LogReader {
     }
 
     fn lacks_pinned_pages(&self) -> bool {
-        LogReader::lacks_pinned_pages(self)
+        LogReader::lacks_pinned_pages(self) || self.lacks_prefix_leaves()
     }
 
     fn lacks_prefix(&self) -> bool {

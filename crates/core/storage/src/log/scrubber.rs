@@ -22,13 +22,15 @@ use std::sync::Arc;
 
 /// Twice the spans that a validator with an archive retains by default. Older spans are rehashed in every pass.
 const MAX_FINGERPRINT_COUNT: usize = 1 << 16;
+/// A released span counts as at least this many bytes, since it takes several small reads.
+const MIN_RELEASED_SPAN_BYTES: u64 = 32 << 10;
 
 /// The result of checking one span.
 #[derive(Debug)]
 pub enum ScrubOutcome {
-    /// `byte_count` record bytes were verified.
+    /// `byte_count` bytes were verified.
     Intact { byte_count: u64 },
-    /// The records were intact, and derived data was rewritten from them.
+    /// The records were intact, and derived data was rewritten from them. The archiver rewrites pinned pages.
     Repaired,
     /// Records are corrupt. Pass a peer's copy to [`Scrubber::repair_damage`].
     Damaged(Box<Damage>),
@@ -136,20 +138,40 @@ impl Scrubber {
         let (branch, shared_offset) = &self.branches[branch_index];
         let durable = self.copy_durable_state(branch_index);
         let mut span = branch.load_span(self.span_count, &durable)?;
-        // Rereading archived records on every pass would cost more than the object store's own checks.
         let released_offset = branch.get_released_offset();
-        let start_offset = released_offset.max(*shared_offset);
-        if span.get_range(StreamKind::Records).end < start_offset {
-            span = branch.find_span(StreamKind::Records, start_offset, &durable)?;
+        if span.get_range(StreamKind::Records).end < *shared_offset {
+            span = branch.find_span(StreamKind::Records, *shared_offset, &durable)?;
         }
         self.span_count = span.end_span_count.unwrap_or(0);
         if span.end_span_count.is_none() {
             self.finish_branch()?;
         }
         if span.get_range(StreamKind::Records).start < released_offset {
-            return Ok(ScrubOutcome::Intact { byte_count: 0 });
+            return self.check_released_span(branch_index, span, released_offset);
         }
         self.check_span(branch_index, span)
+    }
+
+    /// Checks what stays on the disk of a span that starts below `released_offset`. The archiver checks the released records.
+    fn check_released_span(
+        &mut self,
+        branch_index: usize,
+        span: Span,
+        released_offset: u64,
+    ) -> Result<ScrubOutcome, StorageError> {
+        let (branch, _) = &self.branches[branch_index];
+        let range = span.get_range(StreamKind::Records);
+        let has_pinned_damage = branch.report_damaged_pinned_files(range.start..range.end.min(released_offset))?;
+        let Some(byte_count) = branch.verify_derived_items(&span)? else { return self.check_span(branch_index, span) };
+        let mut outcome = ScrubOutcome::Intact { byte_count: byte_count.max(MIN_RELEASED_SPAN_BYTES) };
+        if range.end > released_offset {
+            outcome = match self.check_span(branch_index, span) {
+                Err(StorageError::Archive { .. } | StorageError::ArchiveMissing { .. }) => outcome,
+                result => result?,
+            };
+        }
+        let is_intact = matches!(outcome, ScrubOutcome::Intact { .. });
+        Ok(if is_intact && has_pinned_damage { ScrubOutcome::Repaired } else { outcome })
     }
 
     /// Overwrites a damaged span with `records`, durably, if they lead to the frontier stored after the span.

@@ -17,6 +17,8 @@ pub struct Sharder {
     reader: LogReader,
     archive: LogArchive,
     progress: ShardProgress,
+    /// The number of parts that were released before this sharder was opened.
+    initial_part_count: u64,
     unstored_step_count: u32,
     /// Whether an earlier process has begun this pass of [`Self::scrub_shard`], which then continues at the first shard.
     is_pass_resumed: bool,
@@ -30,6 +32,7 @@ impl Sharder {
         let Some(progress) = archive.claim_shard_index()? else { return Ok(None) };
         let is_pass_resumed = progress.scrubbed_count > 0;
         Ok(Some(Self {
+            initial_part_count: reader.get_released_offset() / PART_BYTES,
             reader,
             archive,
             progress,
@@ -47,6 +50,11 @@ impl Sharder {
     /// Returns whether shards were found to be lost since the last pass of [`Self::scrub_shard`] without a loss.
     pub fn is_repairing(&self) -> bool {
         self.has_pass_losses.contains(&true)
+    }
+
+    /// Returns whether each part that was released before the start has its shard, and none is being rebuilt.
+    pub fn has_caught_up(&self) -> bool {
+        self.progress.sharded_count >= self.initial_part_count && !self.is_repairing()
     }
 
     /// Deletes the oldest full copy that the group's shards replace, or else writes the shard of the next released part.
@@ -105,10 +113,12 @@ impl Sharder {
         self.reader.require_prefix().map_or(0, |()| self.reader.get_released_offset() / PART_BYTES)
     }
 
+    /// Reports a corrupt object after replacing it.
     fn store_progress(&mut self) -> Result<(), StorageError> {
+        let corruption = self.archive.find_group_corruption()?;
         self.archive.write_shard_progress(self.progress)?;
         self.unstored_step_count = 0;
-        Ok(())
+        corruption.map_or(Ok(()), Err)
     }
 
     /// Returns false while the part waits for the shards of other archives.
@@ -138,8 +148,31 @@ impl Sharder {
         };
         if peers.has_quorum(&header) {
             self.archive.delete_full_part(part_number)?;
+        } else {
+            self.check_full_part(part_number, &mut shards, &header)?;
         }
         if stored == Some(header) { Ok(()) } else { Err(self.archive.describe_shard_loss(part_number)) }
+    }
+
+    /// Checks the full copy that stays while the shards of `header` lack a quorum, if there is one.
+    fn check_full_part(
+        &self,
+        part_number: u64,
+        shards: &mut PartShards,
+        header: &ShardHeader,
+    ) -> Result<(), StorageError> {
+        let Some(mut part) = self.archive.read_full_part(part_number)? else { return Ok(()) };
+        let damaged_offsets = self.list_damaged_spans(part_number, &mut part)?;
+        if damaged_offsets.is_empty() {
+            return Ok(());
+        }
+        match shards.read_range(header, 0..PART_BYTES) {
+            Some(rebuilt) => self.archive.overwrite_record_bytes(part_number * PART_BYTES, &rebuilt)?,
+            None => damaged_offsets.into_iter().for_each(|offset| {
+                self.reader.branch.report_corruption(StreamKind::Records, offset);
+            }),
+        }
+        Err(self.archive.describe_part_loss(part_number * PART_BYTES))
     }
 
     /// Encodes the first copy of the part that matches the tree: the full one, or what the group's shards rebuild.

@@ -2,7 +2,9 @@
 
 use super::branch::Branch;
 use super::encoder::{Increment, LogFormat, LogState};
-use super::format::{LogRecord, StreamKind};
+use super::format::{CONTROL_ITEM_BYTES, LOCATION_ITEM_BYTES, MARK_ITEM_BYTES};
+use super::format::{LogRecord, StreamKind, list_tree_item_sizes};
+use crate::checksum::strip_checksum;
 use crate::{RecordError, StorageError};
 use orbital_merkle::CompactRange;
 use std::ops::Range;
@@ -62,6 +64,35 @@ impl Branch {
             Some((end_span_count, end)) => Span { start, end, end_span_count: Some(end_span_count) },
             None => Span { start, end: durable.clone(), end_span_count: None },
         })
+    }
+
+    /// Returns the size of the span's items in all streams but the records, or `None` if one of them fails its checksum.
+    pub fn verify_derived_items(&self, span: &Span) -> Result<Option<u64>, StorageError> {
+        let mut byte_count = 0;
+        for kind in StreamKind::ALL {
+            let range = span.get_range(kind);
+            let repeat_size = |item_bytes: u64| vec![item_bytes; ((range.end - range.start) / item_bytes) as usize];
+            let item_sizes = match kind {
+                StreamKind::Records => continue,
+                StreamKind::Tree => list_tree_item_sizes(span.get_indexes()),
+                StreamKind::Marks => repeat_size(MARK_ITEM_BYTES),
+                StreamKind::Control => repeat_size(CONTROL_ITEM_BYTES),
+                // A span that has merged with the next one has two snapshots, and fails.
+                StreamKind::Snapshots => Vec::from_iter((!range.is_empty()).then_some(range.end - range.start)),
+                StreamKind::Spans => repeat_size(LOCATION_ITEM_BYTES),
+            };
+            let bytes = self.get_stream(kind).read_stored_bytes(range.clone())?;
+            let mut start = 0;
+            for item_bytes in item_sizes {
+                let item = bytes.get(start as usize..(start + item_bytes) as usize);
+                if item.and_then(|item| strip_checksum(item, range.start + start)).is_none() {
+                    return Ok(None);
+                }
+                start += item_bytes;
+            }
+            byte_count += start;
+        }
+        Ok(Some(byte_count))
     }
 
     /// Returns the span that holds `offset` of a stream.

@@ -4,6 +4,7 @@
 
 use super::encoder::LogState;
 use super::pinned::PinnedSegments;
+use super::prefix_leaves::PrefixLeaves;
 use crate::archive::LogArchive;
 use crate::directory::File;
 use crate::disk::{Caching, PAGE_BYTES, PageBuffer};
@@ -38,6 +39,8 @@ pub(super) struct ColdPrefix {
     pub pinned: PinnedSegments,
     /// The snapshot before which every stream is [absent](super::prefix).
     pub first_state: RwLock<Option<Arc<LogState>>>,
+    /// The control entries before `first_state`, if all of them are stored.
+    pub prefix_leaves: RwLock<Option<Arc<PrefixLeaves>>>,
     /// See [`LogReader::set_safe_offset`](super::LogReader::set_safe_offset).
     pub safe_offset: AtomicU64,
 }

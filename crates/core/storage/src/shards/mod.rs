@@ -10,11 +10,12 @@ mod locations;
 pub(crate) use code::ShardHeader;
 pub(crate) use locations::{find_relative_location, resolve_location};
 
-use crate::archive::ObjectStore;
+use crate::archive::{ObjectStore, PART_BYTES};
 use code::{ROW_COUNT, ShardCode};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Instant;
 
 /// A smaller group would tolerate no fault.
 pub const MIN_GROUP_SIZE: usize = 4;
@@ -35,6 +36,7 @@ pub(crate) struct PartShards<'a> {
     part_number: u64,
     /// The first failed request. It explains a read without a result.
     error: Option<io::Error>,
+    started_at: Instant,
 }
 
 /// The headers in the other archives of the group.
@@ -59,7 +61,8 @@ impl ArchiveGroup {
     }
 
     pub(crate) fn get_shards(&self, name: String, part_number: u64) -> PartShards<'_> {
-        PartShards { group: self, code: ShardCode { shard_count: self.members.len() }, name, part_number, error: None }
+        let code = ShardCode { shard_count: self.members.len() };
+        PartShards { group: self, code, name, part_number, error: None, started_at: Instant::now() }
     }
 }
 
@@ -75,8 +78,27 @@ impl PartShards<'_> {
 
     /// An archive that fails counts as one without the shard.
     pub fn read_peer_headers(&mut self) -> PeerHeaders {
-        let peer_indexes = (0..self.code.shard_count).filter(|index| Some(*index) != self.group.own_index);
-        PeerHeaders { code: self.code, headers: peer_indexes.filter_map(|index| self.read_header(index)).collect() }
+        self.read_headers_since(Instant::now())
+    }
+
+    /// Like [`Self::read_peer_headers`], within the timeout of the first request.
+    pub fn read_peer_headers_after_failure(&mut self) -> PeerHeaders {
+        self.read_headers_since(self.started_at)
+    }
+
+    fn read_headers_since(&mut self, started_at: Instant) -> PeerHeaders {
+        let (group, name, range) = (self.group, &self.name, &(0..self.code.get_header_bytes() as u64));
+        let peer_indexes = (0..self.code.shard_count).filter(|index| Some(*index) != group.own_index);
+        let results = std::thread::scope(|scope| {
+            let start_request = |index: usize| {
+                scope.spawn(move || (index, group.members[index].read_object_since(name, range.clone(), started_at)))
+            };
+            let requests = Vec::from_iter(peer_indexes.map(start_request));
+            Vec::from_iter(requests.into_iter().map(|request| request.join().expect("a request does not panic")))
+        });
+        let (code, part_number) = (self.code, self.part_number);
+        let decode_header = |(index, result)| code.decode_header(part_number, &self.unwrap_bytes(index, result));
+        PeerHeaders { code, headers: results.into_iter().filter_map(decode_header).collect() }
     }
 
     /// Downloads the own shard, and returns its header if the shard is intact.
@@ -84,6 +106,13 @@ impl PartShards<'_> {
         let (own_index, objects) = self.get_own_archive();
         let object = objects.read_object(&self.name, None)?.unwrap_or_default();
         Ok(self.code.verify_shard(self.part_number, &object, own_index))
+    }
+
+    /// Returns whether the shards of `part` have `header`.
+    pub fn has_header(&self, part: &[u8], header: &ShardHeader) -> bool {
+        part.len() as u64 == PART_BYTES
+            && self.code.decode_header(self.part_number, &self.code.encode_shard(self.part_number, part, 0)).as_ref()
+                == Some(header)
     }
 
     /// Writes the own shard of `part`, unless `stored` is its header. Returns that header once the archive returns the shard.
@@ -157,8 +186,12 @@ impl PartShards<'_> {
     }
 
     fn read_bytes(&mut self, shard_index: usize, range: Range<u64>) -> Vec<u8> {
+        self.unwrap_bytes(shard_index, self.group.members[shard_index].read_object(&self.name, Some(range)))
+    }
+
+    fn unwrap_bytes(&mut self, shard_index: usize, result: io::Result<Option<Vec<u8>>>) -> Vec<u8> {
         let member = &self.group.members[shard_index];
-        member.read_object(&self.name, Some(range)).map(Option::unwrap_or_default).unwrap_or_else(|error| {
+        result.map(Option::unwrap_or_default).unwrap_or_else(|error| {
             self.error.get_or_insert(io::Error::new(error.kind(), format!("{}: {error}", member.get_location())));
             Vec::new()
         })

@@ -2,6 +2,7 @@
 
 mod append;
 mod archive;
+mod bit_flips;
 mod corruption;
 mod crash;
 mod fork;

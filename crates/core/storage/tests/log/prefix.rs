@@ -9,7 +9,7 @@ use orbital_protocol::*;
 use orbital_storage::archive::LogArchive;
 use orbital_storage::log::{ArchiveProgress, inspect_log};
 use orbital_storage::{EntryLog, LogReader, LogRecord, StorageError};
-use orbital_transfer::{IndexedLog, LogSnapshot};
+use orbital_transfer::{IndexedLog, LogSnapshot, ProvenLeaf};
 use std::sync::Arc;
 
 fn read_snapshot(reader: &LogReader, max_size: u64) -> LogSnapshot {
@@ -153,4 +153,41 @@ fn refuse_a_snapshot_of_another_tree_and_records_that_do_not_lead_to_it() {
     let mut filler = log.get_syncer().open_prefix_filler(LogArchive::new(store.clone(), 0)).unwrap();
     assert!(matches!(filler.append_records(&altered), Err(StorageError::InvalidRecords(_))));
     assert_eq!(filler.append_records(prefix).unwrap(), ArchiveProgress::Finished);
+}
+
+#[test]
+fn read_and_prove_the_control_entries_before_a_snapshot() {
+    for seed in 0..4 {
+        let model = Model::create_with_size(seed, 5000);
+        let whole = create_log(&FaultyDisk::new(0), &model).get_reader();
+        let snapshot = read_snapshot(&whole, 3000 + 300 * seed);
+        let (disk, store) = (FaultyDisk::new(seed), Arc::default());
+        let mut writer = open_log(&disk).get_reader().create_prefix_leaf_writer(Some(&snapshot)).unwrap();
+        while let Some(from_index) = writer.get_next_index() {
+            let leaves = ProvenLeaf::read_page(&whole, from_index, snapshot.tree.size).unwrap();
+            let moved = ProvenLeaf { index: leaves[0].index + 1, ..leaves[0].clone() };
+            assert!(matches!(writer.append_leaves(&[moved]), Err(StorageError::InvalidRecords(_))));
+            writer.append_leaves(&leaves).unwrap();
+            assert!(writer.append_leaves(&leaves[..1]).is_err(), "a leaf counts twice");
+        }
+        writer.finish_file().unwrap();
+        let check_reads = |reader: &LogReader| {
+            let leaves = whole.read_control_leaves(0, usize::MAX).unwrap();
+            assert!(leaves[0].0 < snapshot.tree.size && !IndexedLog::lacks_pinned_pages(reader));
+            assert_eq!(reader.read_control_leaves(0, usize::MAX).unwrap(), leaves);
+            for (index, _) in leaves {
+                assert_eq!(compute_root(reader, index + 1), compute_root(&whole, index + 1));
+                let size = model.get_size();
+                assert_eq!(prove_inclusion(reader, index, size), prove_inclusion(&whole, index, size));
+            }
+        };
+        check_reads(&start_log(&disk, &store, &model, &snapshot).0.get_reader());
+        disk.cycle_power();
+        let log = open_log(&disk);
+        check_reads(&log.get_reader());
+
+        disk.flip_bit("/log/pinned-prefix".as_ref(), 100);
+        assert!(log.get_reader().read_control_leaves(0, 1).is_err());
+        assert!(log.get_reader().lacks_prefix_leaves() && open_log(&disk).get_reader().lacks_prefix_leaves());
+    }
 }

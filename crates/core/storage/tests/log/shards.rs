@@ -18,17 +18,17 @@ const PART_BYTES: u64 = 4 << 20;
 const SHARDED_BYTES: u64 = 2 * PART_BYTES;
 const GROUP_OPTIONS: LogOptions = LogOptions { span_bytes: 300_000, segment_bytes: 1 << 20, ..OPTIONS };
 
-struct Group {
-    model: Model,
-    logs: Vec<EntryLog>,
-    stores: Vec<Arc<MemoryStore>>,
+pub struct Group {
+    pub model: Model,
+    pub logs: Vec<EntryLog>,
+    pub stores: Vec<Arc<MemoryStore>>,
     /// The first [`SHARDED_BYTES`] of the record stream.
     bytes: Vec<u8>,
 }
 
 impl Group {
     /// Each archive holds full copies, as it does before the validators form a group. Two parts are released.
-    fn create(edit_records: impl Fn(usize, &mut [LogRecord])) -> Self {
+    pub fn create(edit_records: impl Fn(usize, &mut [LogRecord])) -> Self {
         let mut model = Model::new(1);
         for sequence in 0..170 {
             let mut bytes = vec![0; 60_000];
@@ -65,22 +65,22 @@ impl Group {
         group
     }
 
-    fn get_archive(&self, index: usize) -> LogArchive {
+    pub fn get_archive(&self, index: usize) -> LogArchive {
         let members = self.stores.iter().map(|store| store.clone() as Arc<dyn ObjectStore>);
         LogArchive::new(self.stores[index].clone(), 0).with_group(ArchiveGroup::new(members.collect(), Some(index)))
     }
 
-    fn open_archiver(&self, index: usize) -> Archiver {
+    pub fn open_archiver(&self, index: usize) -> Archiver {
         let verifier = TestFleet::create_stand_in(&FleetSpec::new(4, 1).with_witness_votes()).create_verifier();
         Archiver::open(self.logs[index].get_reader(), self.get_archive(index), &verifier).unwrap()
     }
 
-    fn open_sharder(&self, index: usize) -> Sharder {
+    pub fn open_sharder(&self, index: usize) -> Sharder {
         Sharder::open(self.logs[index].get_reader(), self.get_archive(index)).unwrap().unwrap()
     }
 
     /// The second round sees the shards of the first.
-    fn shard_parts(&self, indexes: impl Iterator<Item = usize> + Clone) {
+    pub fn shard_parts(&self, indexes: impl Iterator<Item = usize> + Clone) {
         for index in indexes.clone().chain(indexes) {
             let mut sharder = self.open_sharder(index);
             run_steps(|| sharder.shard_part()).unwrap();
@@ -88,7 +88,7 @@ impl Group {
     }
 
     /// Returns the number of bad shards in one pass.
-    fn scrub_shards(&self, sharder: &mut Sharder) -> usize {
+    pub fn scrub_shards(&self, sharder: &mut Sharder) -> usize {
         let results = std::iter::repeat_with(|| sharder.scrub_shard());
         let errors =
             results.take_while(|result| !matches!(result, Ok(ArchiveProgress::Finished))).filter_map(Result::err);

@@ -1,6 +1,7 @@
 //! Copies the losing branches of a forked log, so that they do not depend on the disks that were on them.
 //!
 //! Each source lists the receipts of its branches. A receipt that no local branch holds is fetched, the largest first.
+//! The root records a fork only after hours, so a receipt that contradicts the log is fetched at once.
 
 use super::{
     LogWrite, Replicator,
@@ -11,7 +12,10 @@ use super::{
 use crate::{LogRequest, LogResponse, SourceFault, SourceId, SourceReply};
 use orbital_merkle::{CompactRange, MerkleError};
 use orbital_protocol::{Checkpoint, LogId, LogView, Receipt, ledger::MAX_BRANCH_COUNT};
-use std::{cmp::Reverse, sync::Arc, time::Duration};
+use std::{cmp::Reverse, collections::VecDeque, sync::Arc, time::Duration};
+
+/// Before the root's ruling a branch can still grow, and each of its receipts would take the room of another branch.
+const MAX_EARLY_BRANCH_COUNT: usize = 4;
 
 pub type BranchView = Box<dyn LogView + Send>;
 
@@ -33,9 +37,30 @@ pub(super) struct BranchCopies {
     pub has_caught_up_with_peers: bool,
     /// Whether the root has anchored a branch that was set aside here. Its other holders may have set it aside too.
     pub holds_missing_anchor: bool,
+    /// Whether a source's records have contradicted the log, so that the next receipt is compared with it first.
+    pub suspects_conflict: bool,
+    /// The newest trees of receipts that are proven to differ from the certified entries of the log.
+    conflicting_trees: VecDeque<Checkpoint>,
 }
 
 impl BranchCopies {
+    pub fn record_conflict(&mut self, tree: Checkpoint) {
+        if !self.is_conflicting(&tree) {
+            self.conflicting_trees.truncate(MAX_BRANCH_COUNT - 1);
+            self.conflicting_trees.push_front(tree);
+        }
+    }
+
+    pub fn is_conflicting(&self, tree: &Checkpoint) -> bool {
+        self.conflicting_trees.contains(tree)
+    }
+
+    /// Call it when the log changes its branch.
+    pub fn forget_conflicts(&mut self) {
+        self.conflicting_trees.clear();
+        self.current = None;
+    }
+
     pub fn has_stored_branch(&self) -> bool {
         !self.stored_views.is_empty()
     }
@@ -103,9 +128,20 @@ impl Replicator {
         self.has_forked() && !self.branches.is_full() && self.sources.list_polled_sources().any(is_uncopied)
     }
 
+    /// Returns whether to copy the conflicting branches of a log that has forked without the root's record.
+    pub(super) fn may_copy_conflicting_branch(&self) -> bool {
+        let branches = &self.branches;
+        !self.has_forked()
+            && self.is_following()
+            && self.find_missing_anchor().is_none()
+            && branches.stored_views.len() < MAX_EARLY_BRANCH_COUNT
+            && branches.conflicting_trees.iter().any(|tree| !branches.held_trees.contains(tree))
+    }
+
     /// Follows the reply to a poll. `had_summary` tells whether the source had answered the previous one.
     pub(super) fn request_branch_list(&mut self, now: Duration, id: SourceId, had_summary: bool) {
-        if !self.has_forked() && (self.damage.is_none() || !self.branches.has_stored_branch()) {
+        let repairs_branch = self.damage.is_some() && self.branches.has_stored_branch();
+        if !self.has_forked() && !repairs_branch && !self.may_copy_conflicting_branch() {
             return;
         }
         let source = self.sources.find_source(id).expect("the source had a request");
@@ -145,7 +181,11 @@ impl Replicator {
 
     /// `view` holds the root's anchor.
     pub(super) fn plan_branch_fetch(&mut self, now: Duration, view: &dyn LogView) -> Result<(), MerkleError> {
-        let receipts = self.list_missing_branches(view)?;
+        let mut receipts = self.list_missing_branches(view)?;
+        if !self.has_forked() {
+            receipts.retain(|receipt| self.branches.is_conflicting(&receipt.checkpoint));
+            return self.start_branch_fetch(now, view, &receipts);
+        }
         let offers_nothing = |peer: &&Source| {
             let is_missing =
                 |receipt: &Arc<Receipt>| receipts.iter().any(|other| other.checkpoint == receipt.checkpoint);
@@ -160,8 +200,18 @@ impl Replicator {
         branches.is_complete = is_complete;
         // Otherwise a prefix of a branch would be stored before the whole.
         branches.has_surveyed |= self.sources.has_all_branch_lists();
-        let Some(first_receipt) = receipts.first().filter(|_| branches.has_surveyed) else { return Ok(()) };
+        if branches.has_surveyed { self.start_branch_fetch(now, view, &receipts) } else { Ok(()) }
+    }
 
+    /// `receipts` are of missing branches, in the order of their turns.
+    fn start_branch_fetch(
+        &mut self,
+        now: Duration,
+        view: &dyn LogView,
+        receipts: &[Arc<Receipt>],
+    ) -> Result<(), MerkleError> {
+        let branches = &mut self.branches;
+        let Some(first_receipt) = receipts.first() else { return Ok(()) };
         branches.attempted_trees.retain(|tree| receipts.iter().any(|receipt| receipt.checkpoint == *tree));
         let unattempted = receipts.iter().find(|receipt| !branches.attempted_trees.contains(&receipt.checkpoint));
         if unattempted.is_none() {

@@ -148,6 +148,8 @@ pub(super) struct Fetch {
     pub extension: Option<TreeExtension>,
     pub attempts: Vec<Attempt>,
     pub is_finished: bool,
+    /// A target that the search has proven to differ from the protected entries.
+    pub conflicting_tree: Option<Checkpoint>,
     /// Whether the sources were polled again because too few of them offered the first target.
     pub has_surveyed: bool,
     /// The tree before the next record.
@@ -175,6 +177,7 @@ impl Fetch {
             extension: None,
             attempts: Vec::new(),
             is_finished: false,
+            conflicting_tree: None,
             has_surveyed: false,
             frontier,
             stride: None,
@@ -304,6 +307,7 @@ impl Fetch {
         if let Some(search) = &mut self.search {
             let step = search.handle_response(view, response)?;
             if matches!(step, SearchStep::Finished(Some(fork_index)) if fork_index < protected_size) {
+                self.conflicting_tree = Some(attempt.target.tree);
                 return Err(SourceFault::TreeMismatch { tree_size: attempt.target.tree.size }.into());
             }
             self.attempts.clear();

@@ -7,7 +7,8 @@
 //! 3. the anchor of an older root head, if the newest one is lost;
 //! 4. the largest receipt, and each larger one that appears meanwhile, after setting aside differing records that no
 //!    certificate covers here;
-//! 5. once the root has recorded a fork, each losing branch, which is stored beside the log.
+//! 5. each branch whose receipt contradicts the log, and once the root has recorded a fork each losing one. They are stored
+//!    beside the log.
 //!
 //! A log that consensus writes gets only the first, and the tree to which its ledger catches up. Its validator must not
 //! change branches while the epoch is active: it could sign checkpoints on both, and be convicted of the fork. For such a
@@ -565,6 +566,7 @@ impl Replicator {
     fn record_fault(&mut self, now: Duration, id: SourceId, fault: SourceFault) {
         let source = self.sources.find_source(id).expect("the source had a request");
         if matches!(fault, SourceFault::TreeMismatch { .. }) {
+            self.branches.suspects_conflict = true;
             self.effects.conflicting_receipts.extend(source.summary.take().and_then(|summary| summary.receipt));
         }
         source.record_fault(now);
@@ -583,6 +585,7 @@ impl Replicator {
             Some(LogWrite::DetachBranch { fork_index }) => {
                 self.config.has_orphaned_branch = true;
                 self.certified_size = 0;
+                self.branches.forget_conflicts();
                 self.damage.take_if(|(_, end)| end.size > fork_index);
             }
             Some(LogWrite::ExtendBranch { is_last, .. }) => {

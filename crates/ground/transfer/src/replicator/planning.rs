@@ -95,6 +95,9 @@ impl Replicator {
         } else if self.sources.is_survey_finished(now) {
             self.request_older_head(now);
         }
+        if self.fetch.is_none() && self.may_copy_conflicting_branch() {
+            self.plan_branch_fetch(now, view)?;
+        }
         Ok(())
     }
 
@@ -108,7 +111,9 @@ impl Replicator {
     ) -> Result<(), MerkleError> {
         let may_differ = match goal {
             FetchGoal::Anchor | FetchGoal::BranchSearch => true,
-            FetchGoal::Receipts => size > self.get_protected_size(),
+            FetchGoal::Receipts => {
+                std::mem::take(&mut self.branches.suspects_conflict) || size > self.get_protected_size()
+            }
             FetchGoal::CatchUp | FetchGoal::Repair(_) | FetchGoal::Branch => false,
         };
         let search = if may_differ { ForkSearch::start_search(size, target.tree) } else { None };
@@ -139,6 +144,7 @@ impl Replicator {
 
     /// Compares the sources' receipts with the log, as far as it reaches.
     fn match_receipts(&mut self, view: &dyn LogView) -> Result<(), MerkleError> {
+        let proven_size = self.get_proven_size();
         let summaries = self.sources.list.iter_mut().filter_map(|source| source.summary.as_mut());
         let size = view.get_size();
         let reached =
@@ -147,6 +153,9 @@ impl Replicator {
         let fetched = self.fetched_receipts.drain(..).filter(|receipt| receipt.checkpoint.size <= size);
         for receipt in reached.chain(fetched) {
             if !holds_checkpoint(view, &receipt.checkpoint)? {
+                if receipt.checkpoint.size <= proven_size {
+                    self.branches.record_conflict(receipt.checkpoint);
+                }
                 self.conflicting_receipt = Some(receipt.clone());
                 self.effects.conflicting_receipts.push(receipt);
             } else if receipt.checkpoint.size > self.certified_size {
@@ -181,7 +190,8 @@ impl Replicator {
         }
         let conflicting = self.conflicting_receipt.as_deref();
         let conflicting = conflicting.filter(|receipt| receipt.checkpoint.size > self.get_protected_size());
-        self.sources.find_largest_receipt().or(conflicting)
+        let may_match = |receipt: &Receipt| !self.branches.is_conflicting(&receipt.checkpoint);
+        self.sources.find_largest_receipt(may_match).or(conflicting.filter(|receipt| may_match(receipt)))
     }
 
     /// No source offers a target. If the newest anchor is lost, an older head can still prove a part of the log.

@@ -45,7 +45,15 @@ impl Replicator {
             };
             self.window.record_request(now, duration, byte_count);
         }
-        let (size, write) = fetch.handle_reply(view, protected_size, id, reply)?;
+        let result = fetch.handle_reply(view, protected_size, id, reply);
+        if let Some(tree) = fetch.conflicting_tree.take()
+            && fetch.goal == FetchGoal::Receipts
+            && protected_size == self.get_proven_size()
+        {
+            self.branches.record_conflict(tree);
+            self.abandon_fetch(now);
+        }
+        let (size, write) = result?;
         if size.is_some() && id.center != self.config.own_center {
             self.stripes.record_remote_chunk(duration, size == Some(ChunkSize::Full));
         }

@@ -189,9 +189,9 @@ impl Sources {
         self.indexes.get(&id).is_some_and(|index| self.list[*index].is_idle())
     }
 
-    pub fn find_largest_receipt(&self) -> Option<&Receipt> {
+    pub fn find_largest_receipt(&self, is_candidate: impl Fn(&Receipt) -> bool) -> Option<&Receipt> {
         let receipts = self.list.iter().filter_map(|source| source.summary.as_ref()?.receipt.as_deref());
-        receipts.max_by_key(|receipt| receipt.checkpoint.size)
+        receipts.filter(|receipt| is_candidate(receipt)).max_by_key(|receipt| receipt.checkpoint.size)
     }
 
     /// Counts the validators of the origin that have recently answered late.

@@ -233,3 +233,26 @@ fn report_a_source_that_may_hold_a_third_branch_until_it_is_copied() {
     }
     assert_eq!(network.copied_branches.len(), 2);
 }
+
+#[test]
+fn copy_a_conflicting_branch_before_the_root_has_recorded_the_fork() {
+    // The other branch is shorter or longer than the mirrored one, and then wins or loses.
+    for (other_count, does_other_win) in [(5, false), (5, true), (LONG_SUBMISSION_COUNT, false), (50, true)] {
+        let mut network = Network::new(Role::Mirror);
+        let prefix = network.extend_log(&MemoryLog::default(), 10, 0);
+        let [mirrored, other] = [(20, 1), (other_count, 2)].map(|(count, tag)| network.extend_log(&prefix, count, tag));
+        network.set_logs(1..=7, &mirrored);
+        network.run_for(Duration::from_secs(5));
+        network.set_logs(6..=7, &other);
+        network.run_for(Duration::from_secs(10));
+        assert_eq!(list_copied_trees(&network), [compute_checkpoint(&other)], "{other_count}");
+        assert!(network.orphaned_receipts.iter().any(|receipt| receipt.checkpoint == compute_checkpoint(&other)));
+
+        let winner = network.extend_log(if does_other_win { &other } else { &mirrored }, 3, 3);
+        network.set_logs(1..=7, &winner);
+        network.finalize_log(&winner);
+        network.run_for(SETTLING_TIME);
+        assert_eq!(compute_checkpoint(&network.local.log), compute_checkpoint(&winner));
+        assert_eq!(network.copied_branches.len(), 1);
+    }
+}

@@ -53,16 +53,28 @@ pub(super) fn get_status<Reader: BranchReader>(view: &NodeView<Reader>, clocks: 
 fn may_lack_entries<Reader: BranchReader>(view: &NodeView<Reader>, copy: &EpochView<Reader>) -> bool {
     let own_log = view.get_own_epoch().log;
     let is_own_center = copy.log.center == own_log.center;
-    if copy.log == own_log {
-        return copy.own_id.is_none() || !view.has_opened_every_log() || copy.active_branch.reader.lacks_prefix();
+    if copy.log == own_log && (copy.own_id.is_none() || !view.has_opened_every_log()) {
+        return true;
     }
     if is_own_center && copy.log > own_log {
         return false;
     }
     let is_active = copy.get_root_log().status.is_active();
+    if copy.log == own_log && is_active {
+        return !has_caught_up_in_consensus(view, copy);
+    }
     let is_written_by_predecessors = is_active && is_own_center && copy.own_id.is_none();
     let has_stale_head = !copy.get_head().state.chain.logs.contains_key(&own_log);
     is_written_by_predecessors || has_stale_head || copy.is_incomplete() || copy.has_uncopied_source
+}
+
+/// Returns whether this process has once held all that a quorum of the log's validators reported, and holds every root-final entry.
+fn has_caught_up_in_consensus<Reader: BranchReader>(view: &NodeView<Reader>, copy: &EpochView<Reader>) -> bool {
+    let reader = &copy.active_branch.reader;
+    let is_confirmed = copy.consensus.is_some_and(|status| {
+        status.confirmed_at.is_some() || (status.awaits_first_quorum && view.has_head_of_gateway)
+    });
+    is_confirmed && !reader.lacks_prefix() && reader.get_size() >= copy.prover.get_root_final_size()
 }
 
 fn describe_mirror<Reader: BranchReader>(copy: &EpochView<Reader>, clocks: Clocks) -> MirrorStatus {

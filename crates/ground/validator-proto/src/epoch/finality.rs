@@ -172,7 +172,7 @@ impl<Reader: BranchReader> FinalityStage<Reader> {
         let Some(skipped) = self.skipped.as_mut().filter(|skipped| skipped.reread_at <= now) else { return };
         skipped.reread_at = now + REREAD_INTERVAL;
         // The stage anchors nothing and follows no head while it reads, so it must not wait for an archive.
-        if self.reader.lacks_prefix() || self.reader.lacks_pinned_pages() {
+        if self.reader.lacks_pinned_pages() {
             return;
         }
         let first_index = skipped.first_index;

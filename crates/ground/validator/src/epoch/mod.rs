@@ -27,7 +27,7 @@ use parking_lot::Mutex;
 use std::{
     path::{Path, PathBuf},
     str::FromStr,
-    sync::Arc,
+    sync::{Arc, atomic::AtomicBool},
     thread::JoinHandle,
     time::{Duration, Instant},
 };
@@ -91,6 +91,8 @@ pub(crate) struct Epoch {
     pub wal_commit_start: Mutex<Option<Instant>>,
     pub threads: Mutex<Vec<JoinHandle<()>>>,
     pub maintenance: MaintenanceSignals,
+    /// Whether the archiver has found every released record, or its own shard of it, in the archive.
+    pub is_archive_complete: AtomicBool,
 }
 
 impl Epoch {
@@ -146,7 +148,9 @@ impl Epoch {
             wal_commit_start: Mutex::default(),
             threads: Mutex::default(),
             maintenance: MaintenanceSignals::default(),
+            is_archive_complete: AtomicBool::new(false),
         });
+        let reader = writer.get_reader();
         let writer = StoredLog::new(node.clone(), epoch.clone(), writer);
         let opened = OpenedLog::verify_log(&node.verifier, log, writer, state, matching_head).with_context(|| {
             format!("the root head in {} is not from this genesis", epoch.directory.get_path().display())
@@ -157,6 +161,13 @@ impl Epoch {
                 log_sync::spawn_worker(node, &epoch, sync_requests)?,
                 crate::maintenance::spawn_worker(node, &epoch)?,
             ];
+        }
+        if reader.require_prefix().is_err() {
+            let thread_node = node.clone();
+            epoch.threads.lock().push(node.spawn_thread("snapshot", move || {
+                crate::maintenance::keep_prefix_leaves(&thread_node, &reader);
+                Ok(())
+            })?);
         }
         if let Some(archives) = archives {
             epoch.threads.lock().push(crate::maintenance::spawn_archiver(node, &epoch, syncer, archives.uploads)?);

@@ -3,10 +3,12 @@
 
 mod final_prefix;
 mod prefix_fetch;
+mod prefix_leaves;
 mod retention;
 mod scrubbing;
 mod snapshot_search;
 
+pub(crate) use prefix_leaves::keep_prefix_leaves;
 pub(crate) use retention::{PastTasks, spawn_archiver};
 pub(crate) use scrubbing::ScrubTask;
 pub(crate) use snapshot_search::start_snapshot_search;

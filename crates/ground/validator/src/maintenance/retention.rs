@@ -2,7 +2,7 @@
 
 use super::{final_prefix::PrefixProver, prefix_fetch::PrefixFetch, sleep_unless_stopped};
 use crate::{epoch::Epoch, node::Node};
-use orbital_protocol::{Checkpoint, LogId, LogView, Receipt, SignedGovernance};
+use orbital_protocol::{Checkpoint, LogId, LogView, Receipt, RootAnchor, SignedGovernance};
 use orbital_storage::archive::LogArchive;
 use orbital_storage::log::{ArchiveProgress, Archiver, BranchUpload, Sharder};
 use orbital_storage::{LogReader, LogSyncer, StorageError};
@@ -20,10 +20,12 @@ const TAIL_INTERVAL: Duration = Duration::from_secs(30);
 const PREFIX_INTERVAL: Duration = Duration::from_secs(5);
 /// A pause after this many steps limits the rate to about 80 MB/s.
 const MAX_STEPS_PER_CALL: usize = 4;
-/// The time per span, which takes one or two small reads, unless the archive is being repaired.
-const SCRUB_INTERVAL: Duration = Duration::from_millis(250);
-/// The time per shard, which is downloaded. The pass then covers as many records per second as that over the spans.
+/// The time per span, which is downloaded, unless the archive is being repaired.
+const SCRUB_INTERVAL: Duration = Duration::from_millis(500);
+/// The time per shard, which is downloaded.
 const SHARD_SCRUB_INTERVAL: Duration = Duration::from_secs(1);
+/// The time between two checks that the archive has not been emptied, each of which takes up to four small reads.
+const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 const SCRUB_PASS_PAUSE: Duration = Duration::from_secs(30);
 
 pub(crate) fn spawn_archiver(
@@ -49,6 +51,7 @@ pub(crate) fn spawn_archiver(
         next_prefix_at: Instant::now(),
         tail_receipt: None,
         next_tail_at: Instant::now(),
+        witnessed_size: 0,
         uploaded_operation_count: 0,
         uploaded_revocations: Vec::new(),
         branch_upload: None,
@@ -58,6 +61,7 @@ pub(crate) fn spawn_archiver(
         fetch_at: Instant::now(),
         shard_at: Instant::now(),
         shard_scrub_at: Instant::now(),
+        probe_at: Instant::now(),
     };
     let is_mirror = epoch.is_mirror;
     node.spawn_thread("archiver", move || {
@@ -125,6 +129,8 @@ struct RetentionTask {
     /// The receipt whose records are being uploaded, and when to take a newer one.
     tail_receipt: Option<Arc<Receipt>>,
     next_tail_at: Instant,
+    /// The size of the witnessed anchor when that receipt was taken. A larger one is uploaded at once.
+    witnessed_size: u64,
     uploaded_operation_count: usize,
     uploaded_revocations: Vec<SignedGovernance>,
     /// Each losing branch is identified by the tree of its receipt.
@@ -135,6 +141,7 @@ struct RetentionTask {
     fetch_at: Instant,
     shard_at: Instant,
     shard_scrub_at: Instant,
+    probe_at: Instant,
 }
 
 impl RetentionTask {
@@ -187,11 +194,22 @@ impl RetentionTask {
         if self.fetch_at <= Instant::now() {
             self.fetch_at = compute_deadline(archive.monitor_step(epoch.log, || self.fetch_prefix_chunk(epoch)));
         }
+        if self.probe_at <= Instant::now() {
+            self.probe_at = compute_deadline(archive.monitor_step(epoch.log, || self.probe_archive()));
+        }
         self.failed_at = has_failed.then(Instant::now).or(self.failed_at);
         let reader = &epoch.active_branch.reader;
         reader.set_safe_offset(self.find_safe_offset(reader).unwrap_or(0));
         let deadline = self.upload_at.min(self.scrub_at).min(self.shard_at).min(self.shard_scrub_at).min(self.fetch_at);
         deadline.saturating_duration_since(Instant::now())
+    }
+
+    /// Updates [`Epoch::is_archive_complete`], and returns the delay until the next call.
+    fn probe_archive(&self) -> anyhow::Result<Duration> {
+        let has_shards = self.sharder.as_ref().map_or(!self.archive.is_group_member(), Sharder::has_caught_up);
+        let result = self.archiver.as_ref().filter(|_| has_shards).map_or(Ok(false), Archiver::holds_released_records);
+        self.node.get_epoch(self.log).is_archive_complete.store(matches!(result, Ok(true)), Ordering::Relaxed);
+        Ok(if result? { PROBE_INTERVAL * self.scrub_divisor } else { IDLE_DELAY })
     }
 
     /// Returns the record offset up to which the archive is verified, unless it is failing or being repaired.
@@ -214,7 +232,9 @@ impl RetentionTask {
         let Some(mut fetch) = self.prefix_fetch.take().or_else(open_fetch) else { return Ok(IDLE_DELAY) };
         let Some(delay) = fetch.fetch_chunk(&self.node)? else {
             tracing::info!(log = %epoch.log, "fetched the entries before the snapshot");
+            self.node.get_epoch(self.log).is_archive_complete.store(false, Ordering::Relaxed);
             self.archiver = None;
+            self.sharder = None;
             self.upload_at = Instant::now();
             return Ok(IDLE_DELAY);
         };
@@ -333,7 +353,11 @@ impl RetentionTask {
             self.archive.add_revocations(&revocations)?;
             self.uploaded_revocations = revocations;
         }
-        if self.tail_receipt.is_none() && self.next_tail_at <= Instant::now() {
+        let witnessed_anchor = &epoch.prover.get_knowledge().matching_witnessed_anchor;
+        let witnessed_size = witnessed_anchor.as_ref().map_or(0, RootAnchor::get_size);
+        if self.tail_receipt.is_none() && (self.next_tail_at <= Instant::now() || witnessed_size > self.witnessed_size)
+        {
+            self.witnessed_size = witnessed_size;
             self.tail_receipt = epoch.active_branch.receipt.clone();
             self.next_tail_at = Instant::now() + TAIL_INTERVAL;
         }
@@ -342,7 +366,7 @@ impl RetentionTask {
                 self.tail_receipt = Some(receipt);
                 return Ok(true);
             }
-            if let Some(anchor) = &epoch.prover.get_knowledge().matching_witnessed_anchor {
+            if let Some(anchor) = witnessed_anchor {
                 archiver.upload_witnessed_anchor(anchor)?;
             }
         }

@@ -1,9 +1,11 @@
 //! Asks the sources of an empty log for a snapshot, on a thread of its own. [`SnapshotOffers`] has the rule.
 
 use super::final_prefix::{PrefixProver, list_sources};
+use super::prefix_leaves::{fetch_prefix_leaves, keep_prefix_leaves};
 use super::sleep_unless_stopped;
 use crate::{node::Node, transfer::SourceLinks};
 use orbital_protocol::LogId;
+use orbital_storage::LogReader;
 use orbital_transfer::{LogRequest, LogResponse, LogSnapshot, SnapshotOffers, SourceReply};
 use std::{sync::Arc, time::Duration};
 use tokio::task::JoinSet;
@@ -17,15 +19,19 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 pub(crate) fn start_snapshot_search(node: &Arc<Node>, log: LogId) -> std::io::Result<()> {
     let thread_node = node.clone();
     let thread = node.spawn_thread("snapshot", move || {
-        let snapshot = find_snapshot(&thread_node, log);
+        let reader = thread_node.find_copy(log).expect("a view precedes the search").active_branch.reader.clone();
+        let snapshot = find_snapshot(&thread_node, &reader);
         thread_node.driver.send_event(move |driver| driver.machine.handle_snapshot(log, snapshot));
+        keep_prefix_leaves(&thread_node, &reader);
         Ok(())
     })?;
     node.get_epoch(log).threads.lock().push(thread);
     Ok(())
 }
 
-fn find_snapshot(node: &Arc<Node>, log: LogId) -> Option<LogSnapshot> {
+/// Stores the control entries before the snapshot first, since no command of the log can be served without them.
+fn find_snapshot(node: &Arc<Node>, reader: &LogReader) -> Option<LogSnapshot> {
+    let log = reader.get_log_id();
     let links = Arc::new(SourceLinks::new(log));
     for _ in 0..MAX_ATTEMPT_COUNT {
         let head = node.get_snapshot();
@@ -40,13 +46,14 @@ fn find_snapshot(node: &Arc<Node>, log: LogId) -> Option<LogSnapshot> {
             let anchor = head.state.chain.logs.get(&log)?.get_checkpoint(log);
             if let Some(snapshot) = offers.find_agreed_snapshot(registry)
                 && PrefixProver::new(log).prove_prefix(node, snapshot.tree, anchor)
+                && fetch_prefix_leaves(node, reader, Some(snapshot))
             {
                 return Some(snapshot.clone());
             }
         }
         sleep_unless_stopped(node, RETRY_DELAY).then_some(())?;
     }
-    tracing::warn!(%log, "fewer than a quorum of validators offer the same snapshot; fetching the whole log");
+    tracing::warn!(%log, "fewer than a quorum of validators offer the same snapshot, or none sends its control entries; fetching the whole log");
     None
 }
 

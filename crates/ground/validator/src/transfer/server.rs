@@ -16,8 +16,6 @@ const MAX_REQUEST_BYTES: usize = 256 + 8 * MAX_CONTROL_PAGE_COUNT;
 /// A peer needs one for each log that it is fetching, and dials a refused one again.
 const MAX_KEY_CONNECTION_COUNT: usize = 128;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
-/// Leaves the other threads of the read pool to clients, however many connections peers open.
-static READ_PERMITS: Semaphore = Semaphore::const_new(2);
 /// Syncs of one log run one at a time anyway, and one without new entries does not touch the disk.
 static SYNC_PERMITS: Semaphore = Semaphore::const_new(1);
 
@@ -43,12 +41,7 @@ pub(crate) async fn serve_peer(node: Arc<Node>, connection: Connection) -> anyho
         let reads_disk = request != LogRequest::Summary;
         let needs_sync = view.needs_sync_before_answer(&peer_key, log, &request);
         let answer_request = move || Frame::encode_message(&view.answer_log_request(&peer_key, log, &request));
-        let frame = if reads_disk {
-            let _permit = READ_PERMITS.acquire().await?;
-            run_blocking(answer_request).await
-        } else {
-            answer_request()
-        };
+        let frame = if reads_disk { node.read_pools.peers.run_read(answer_request).await } else { answer_request() };
         if needs_sync {
             let epoch = node.get_epoch(log);
             let _permit = SYNC_PERMITS.acquire().await?;
