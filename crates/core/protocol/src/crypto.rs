@@ -69,6 +69,40 @@ pub trait Signer: Send + Sync {
     fn sign_bls(&self, message: &Hash) -> BlsSignature;
     /// Returns the same secret on both sides.
     fn derive_shared_secret(&self, peer_key: &X25519PublicKey) -> [u8; 32];
+
+    /// Returns whether the node has deleted this key from its disk, or will do so by itself.
+    fn is_expiring(&self) -> bool {
+        false
+    }
+}
+
+/// Signs as the wrapped signer does, and reports [`Signer::is_expiring`].
+pub struct ExpiringSigner(pub Arc<dyn Signer>);
+
+impl Signer for ExpiringSigner {
+    fn get_ed25519_key(&self) -> Ed25519PublicKey {
+        self.0.get_ed25519_key()
+    }
+
+    fn get_node_keys(&self) -> NodeKeys {
+        self.0.get_node_keys()
+    }
+
+    fn sign_ed25519(&self, message: &Hash) -> Ed25519Signature {
+        self.0.sign_ed25519(message)
+    }
+
+    fn sign_bls(&self, message: &Hash) -> BlsSignature {
+        self.0.sign_bls(message)
+    }
+
+    fn derive_shared_secret(&self, peer_key: &X25519PublicKey) -> [u8; 32] {
+        self.0.derive_shared_secret(peer_key)
+    }
+
+    fn is_expiring(&self) -> bool {
+        true
+    }
 }
 
 /// The claim that `key` signed `message`.

@@ -257,9 +257,17 @@ impl Endorsers {
         let (mut logs, other_logs): (Vec<_>, Vec<_>) = list_current_logs(&state.registry)
             .filter(|log| get_status(log).is_some_and(|status| *status != EpochStatus::Closed))
             .partition(|log| self.list_centers().any(|center| center == log.center));
-        let is_eligible =
-            |log: &LogId| get_status(log) == Some(&EpochStatus::Open) && !self.excluded_logs.contains(log);
-        logs.extend(other_logs.into_iter().filter(is_eligible));
+        let open_logs = other_logs.into_iter().filter(|log| get_status(log) == Some(&EpochStatus::Open));
+        let (excluded_logs, eligible_logs): (Vec<_>, Vec<_>) =
+            open_logs.partition(|log| self.excluded_logs.contains(log));
+        logs.extend(eligible_logs);
+        let missing_count = MIN_ENDORSER_COUNT.saturating_sub(logs.len());
+        let mut remaining_exclusions = self.excluded_logs.clone();
+        // Otherwise the set would keep a closed log, and endorse nothing.
+        if state.registry.get_format() >= FleetFormat::V5 {
+            logs.extend(excluded_logs.into_iter().take(missing_count));
+            remaining_exclusions.retain(|log| !logs.contains(log));
+        }
         logs.truncate(MAX_ENDORSER_COUNT);
         logs.sort_unstable();
         if logs.len() < MIN_ENDORSER_COUNT || logs.iter().eq(self.members.iter().map(|member| &member.log)) {
@@ -270,7 +278,7 @@ impl Endorsers {
             epoch: self.epoch + 1,
             threshold: convert_count(logs.len().saturating_sub(absent_count).max(logs.len() / 2 + 1)),
             members: create_members(&state.registry, logs),
-            excluded_logs: self.excluded_logs.clone(),
+            excluded_logs: remaining_exclusions,
         })
     }
 }

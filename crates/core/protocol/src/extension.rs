@@ -65,6 +65,8 @@ define_extensions! {
     4 => principal_limits: std::collections::BTreeMap<PrincipalId, PrincipalLimits>,
     /// The newest sets of endorsers, oldest first. A ruling accepts the endorsements of each.
     5 => endorser_sets: Vec<Endorsers>,
+    /// The last key of each satellite that was retired in format 5 or later, and has not returned.
+    6 => retired_satellites: std::collections::BTreeMap<NodeId, Ed25519PublicKey>,
 }
 
 pub const MAX_DICTIONARY_COUNT: usize = 16;

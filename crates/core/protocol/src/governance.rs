@@ -1,5 +1,7 @@
 //! Governance operations: m-of-n signed changes to the registry.
 
+mod invariants;
+
 use crate::{codec::Statement, derive::*, governance_queue::ActionFilter, *};
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -169,6 +171,18 @@ pub enum GovernanceError {
          into a file of its own"
     )]
     WaitingRevocation,
+    #[error("center {0} is retired, or its retirement is pending; draft the operation again, without that center")]
+    RetiredCenter(NodeId),
+    #[error(
+        "satellite {0} is retired, or its retirement is pending, and can return only with its last key; a replacement \
+         needs a new number, or it would run the commands of the retired one"
+    )]
+    RetiredSatellite(NodeId),
+    #[error(
+        "the root cannot wait for satellite {0} to prove its new key in an operation that leaves format 3 or readmits \
+         satellites; draft the key into a file of its own, once that operation is in effect"
+    )]
+    SkippedKeyProof(NodeId),
     #[error("witness votes are already enabled")]
     WitnessVotesEnabled,
     #[error("the fast path needs the parameters has_wan, has_sequencer and lock_rule `unlock`")]
@@ -331,11 +345,15 @@ impl Draft {
                 if self.committee.get_satellite_keys(id).is_none() {
                     self.registry.proposers.push(id);
                 }
+                self.registry.extensions.retired_satellites.retain(|other, key| (*other, *key) != (id, keys.ed25519));
                 self.committee.register_satellite(Satellite { id, keys }, self.registry.get_format());
             }
             GovernanceAction::RetireSatellite { id } => {
-                if self.committee.get_satellite_keys(id).is_none() {
+                let Some(keys) = self.committee.get_satellite_keys(id) else {
                     return Err(GovernanceError::NotFound(format!("satellite {id}")));
+                };
+                if self.registry.get_format() >= FleetFormat::V5 {
+                    self.registry.extensions.retired_satellites.entry(id).or_insert(keys.ed25519);
                 }
                 self.committee.remove_satellite(id);
                 self.registry.proposers.retain(|&proposer| proposer != id);

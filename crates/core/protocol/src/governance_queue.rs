@@ -6,7 +6,7 @@
 use crate::{codec::Statement, derive::*, governance::Draft, *};
 use std::collections::BTreeMap;
 
-/// A gateway or a satellite holds this many operations that are not urgent. Later drafts wait at the validators.
+/// A gateway or a satellite holds this many operations of each kind that is not urgent. Later drafts wait at the validators.
 pub const MAX_GOVERNANCE_COUNT: usize = 16;
 /// The registry keeps the records of this many operations. A draft expires once as many others have been taken, so an
 /// operation whose record is gone cannot be taken again.
@@ -311,14 +311,17 @@ impl GovernanceOperation {
         state: &RootState,
         height: u64,
     ) -> Result<RootState, GovernanceError> {
-        let check_format_4_rules = |next: RootState| {
+        let check_rules = |next: RootState| {
             self.check_revocations_do_not_wait(&state.registry)?;
             if state.registry.get_format() >= FleetFormat::V4 {
                 next.check_open_epoch_remains(state)?;
             }
+            if next.registry.get_format() >= FleetFormat::V5 {
+                self.check_invariants(&state.registry, &next.registry)?;
+            }
             Ok(next)
         };
-        match self.apply_actions(scheme, state, ActionFilter::All, height).and_then(check_format_4_rules) {
+        match self.apply_actions(scheme, state, ActionFilter::All, height).and_then(check_rules) {
             Err(_) if self.is_queued() => self.apply_actions(scheme, state, ActionFilter::RevocationsOnly, height),
             result => result,
         }
@@ -392,6 +395,9 @@ impl Draft {
                     && self.committee.get_satellite_keys(node).is_none()
             };
             proposers.retain(|&node| !is_retired(node));
+            if self.registry.get_format() >= FleetFormat::V5 {
+                proposers.retain(|&node| !self.registry.is_center_retired(node));
+            }
         }
         self.apply_action(action)
     }

@@ -45,6 +45,15 @@ impl ReadinessSubject {
     }
 }
 
+/// The result of [`GovernanceOperation::find_awaited_readiness`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum AwaitedReadiness {
+    /// The signatures of a quorum of the next committee.
+    Quorum,
+    /// Those, and a voter's proof of its new key.
+    NextKey,
+}
+
 /// A satellite's statement that it has the head of `committee_epoch`, and will vote after the change.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Readiness {
@@ -237,6 +246,21 @@ impl GovernanceOperation {
         registry.get_format() >= FleetFormat::V4
             && self.actions.iter().any(changes_voter)
             && self.list_readmissions().next().is_none()
+    }
+
+    /// Returns what the root waits for before it takes this operation on top of `registry`. Either wait can last for good.
+    pub fn find_awaited_readiness(&self, registry: &Registry) -> Option<AwaitedReadiness> {
+        let committee = &registry.committee;
+        let mut next_keys = self.list_next_keys(committee);
+        next_keys.retain(|satellite| committee.get_keys(satellite.id) != Some(&satellite.keys));
+        let retires_voter = |action: &GovernanceAction| matches!(action, GovernanceAction::RetireSatellite { id } if committee.get_index(*id).is_some());
+        if !self.needs_readiness(registry) {
+            None
+        } else if self.list_required_key_proofs().any(|id| find_satellite(&next_keys, id).is_ok()) {
+            Some(AwaitedReadiness::NextKey)
+        } else {
+            (!next_keys.is_empty() || self.actions.iter().any(retires_voter)).then_some(AwaitedReadiness::Quorum)
+        }
     }
 
     /// Checks that no revocation would wait with this operation for a quorum of the next committee.

@@ -228,3 +228,14 @@ fn keep_former_endorsers_for_the_ruling_of_a_dispute() {
     let expected = EndorsementError::WrongEpoch { epoch: 0, expected_epoch: 8 };
     assert_eq!(dropped.verify(&fleet.context, &head.state, LOG), Err(expected.into()));
 }
+
+#[test]
+fn replace_a_closed_endorser_with_an_excluded_center_only_from_format_5() {
+    for (format, expected_indexes) in [(FleetFormat::V4, [0, 1]), (FleetFormat::V5, [1, 2])] {
+        let fleet = TestFleet::create_stand_in(&FleetSpec { format, ..create_spec(4) });
+        let head = finalize_actions(&fleet, &fleet.genesis.create_snapshot(), vec![create_selection(&[0, 1], 2)]);
+        let head = finalize_actions(&fleet, &head, head.state.registry.create_closing_actions(LOG.center).unwrap());
+        assert_eq!(list_logs(&head), expected_indexes.map(|index| get_log(index, 0)));
+        assert!(list_logs(&head).iter().all(|log| !get_endorsers(&head).excluded_logs.contains(log)));
+    }
+}

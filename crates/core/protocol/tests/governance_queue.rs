@@ -330,3 +330,62 @@ fn raise_each_earlier_format_to_newest() {
     }
     assert_eq!(FleetFormat::NEWEST.get_min_software_version(), SOFTWARE_VERSION);
 }
+
+fn create_node_keys(seed: u8) -> NodeKeys {
+    create_stand_in_signer([seed; 32]).get_node_keys()
+}
+
+#[test]
+fn return_a_retired_satellite_only_with_its_last_key() {
+    let fleet = create_fleet();
+    let id = NodeId(5);
+    let last_keys = fleet.genesis.registry.get_satellite_keys(id).unwrap().clone();
+    for (actions, expected_result) in [
+        (vec![SetSatellite { id, keys: create_node_keys(90) }, RequireProvenKey { id }], OperationResult::Refused),
+        (vec![SetSatellite { id, keys: create_node_keys(90) }], OperationResult::Refused),
+        (vec![SetSatellite { id, keys: last_keys }], OperationResult::Applied),
+    ] {
+        let operations = sign_drafts(&fleet, vec![vec![RetireSatellite { id }], actions]);
+        let state = apply_operations(&fleet, &operations);
+        assert_eq!(get_last_result(&state), expected_result);
+        assert_eq!(state.registry.has_satellite(id), expected_result == OperationResult::Applied);
+        let logged =
+            operations.into_iter().map(|governance| LoggedOperation { logged_at: MissionTime::ZERO, governance });
+        assert!(RegistryHistory::reconstruct(&fleet.context, &fleet.genesis, &state.registry, logged).is_complete());
+    }
+}
+
+#[test]
+fn keep_a_center_retired_after_drafts_that_missed_its_retirement() {
+    let center = NodeId(1003);
+    for (format, is_enforced) in [(FleetFormat::V4, false), (FleetFormat::V5, true)] {
+        let fleet = TestFleet::create_stand_in(&FleetSpec { format, ..FleetSpec::new(5, 3) });
+        let registry = &fleet.genesis.registry;
+        let mut retirement = registry.create_closing_actions(center).unwrap();
+        retirement.extend(registry.create_retirement_actions(&*fleet.context.scheme, center).unwrap());
+        let retirement = fleet.sign_governance(0, retirement);
+        let validators = fleet.fleet.create_validator_set(LogId { center, epoch: 2 }, 7);
+        for action in [
+            ReplaceValidators { center, validators },
+            SetGateway { center, keys: create_node_keys(90) },
+            SetContactPlan { plan: registry.contact_plan, proposers: vec![NodeId(1), center] },
+        ] {
+            let state =
+                apply_operations(&fleet, &[retirement.clone(), fleet.sign_queued_governance(0, 1, vec![action])]);
+            let is_retired = state.registry.is_center_retired(center)
+                && !state.has_open_epoch(center)
+                && !state.registry.proposers.contains(&center);
+            assert_eq!(is_retired, is_enforced, "format {format}");
+        }
+    }
+}
+
+#[test]
+fn refuse_a_rekeying_whose_proof_would_be_skipped() {
+    let fleet = TestFleet::create_stand_in(&FleetSpec { format: FleetFormat::V3, ..FleetSpec::new(5, 1) });
+    let id = NodeId(1);
+    let rekeying = [SetSatellite { id, keys: create_node_keys(90) }, RequireProvenKey { id }];
+    let actions = [&[EnableFormat { format: FleetFormat::V5 }], &rekeying[..]].concat();
+    let state = apply_operations(&fleet, &sign_drafts(&fleet, vec![actions]));
+    assert_eq!(get_last_result(&state), OperationResult::Refused);
+}

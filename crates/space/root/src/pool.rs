@@ -1,6 +1,7 @@
 //! The verified items that are not final yet.
 
 mod endorsements;
+mod operations;
 
 use crate::{
     Item, Parent,
@@ -18,8 +19,6 @@ use std::{
     sync::Arc,
 };
 
-/// Revocations and readmissions have their own bound, so that other operations cannot displace them.
-const MAX_URGENT_GOVERNANCE_COUNT: usize = 64;
 /// A satellite can replace its pending rejoin request this often at once, and then once per interval.
 const REJOIN_REPLACEMENT_BURST: u64 = 4;
 const REJOIN_REPLACEMENT_INTERVAL_MS: u64 = 10 * crate::MINUTE_MS;
@@ -410,16 +409,10 @@ impl Pool {
             self.remove_rejoin(satellite);
         }
         self.items.insert(key, (item.clone(), arrival));
-        let find_excess = |is_urgent: bool, max_count: usize| {
-            let mut operations = self.list_operations().filter(|(_, signed)| signed.operation.is_urgent() == is_urgent);
-            operations.nth(max_count).map(|(id, _)| ItemKey::Governance(id))
-        };
-        let evicted_key = find_excess(false, MAX_GOVERNANCE_COUNT).or(find_excess(true, MAX_URGENT_GOVERNANCE_COUNT));
-        if let Some(evicted_key) = &evicted_key {
-            self.items.remove(evicted_key);
-        }
+        self.evict_excess_operations(&head.registry);
+        let is_kept = self.items.contains_key(&key);
         self.update_tip(context, now, tree.get_tip());
-        if evicted_key == Some(key) { Verdict::Ignored } else { Verdict::Accepted }
+        if is_kept { Verdict::Accepted } else { Verdict::Ignored }
     }
 }
 

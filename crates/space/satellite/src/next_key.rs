@@ -3,9 +3,9 @@
 //! There is at most one, and only its own promotion removes it. So no command can destroy a key that governance is about to register.
 
 use orbital_config::{NodeFiles, read_secret_keys, write_key_file};
-use orbital_protocol::{Ed25519PublicKey, SecretKeys, Signer};
+use orbital_protocol::{Ed25519PublicKey, ExpiringSigner, SecretKeys, Signer};
 use std::fs::{self, File};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 pub(crate) struct NextKey {
@@ -16,13 +16,21 @@ pub(crate) struct NextKey {
 
 impl NextKey {
     pub fn open(files: &NodeFiles) -> anyhow::Result<Self> {
-        let path = files.key.with_added_extension("next");
+        let mut path = files.key.with_added_extension("next");
+        // The file of `node.next_key` is the operator's, and the next start needs it.
+        if files.next_key.as_ref().is_some_and(|configured_path| is_same_file(configured_path, &path)) {
+            path.add_extension("next");
+        }
         let keys = path.try_exists()?.then(|| read_secret_keys(&path)).transpose()?;
         Ok(Self { files: files.clone(), path, signer: keys.map(|keys| Arc::new(keys) as _) })
     }
 
-    pub fn get_signer(&self) -> Option<&Arc<dyn Signer>> {
-        self.signer.as_ref()
+    /// Appends the generated key, if there is one, to the configured `signers`, of which it will replace the first.
+    pub fn extend_signers(&self, signers: &mut Vec<Arc<dyn Signer>>) {
+        if let Some(signer) = &self.signer {
+            signers[0] = Arc::new(ExpiringSigner(signers[0].clone()));
+            signers.push(signer.clone());
+        }
     }
 
     /// Generates the key unless it exists. Returns every key on the disk, with that one last.
@@ -30,10 +38,11 @@ impl NextKey {
         if !self.path.try_exists()? {
             write_key_file(&self.path, &SecretKeys::generate().get_seed())?;
         }
-        let paths = [&self.files.key].into_iter().chain(&self.files.next_key).chain([&self.path]);
-        let signers =
+        let paths = [&self.files.key].into_iter().chain(&self.files.next_key);
+        let mut signers =
             paths.map(|path| Ok(Arc::new(read_secret_keys(path)?) as _)).collect::<anyhow::Result<Vec<_>>>()?;
-        self.signer = signers.last().cloned();
+        self.signer = Some(Arc::new(read_secret_keys(&self.path)?));
+        self.extend_signers(&mut signers);
         Ok(signers)
     }
 
@@ -48,18 +57,58 @@ impl NextKey {
     }
 }
 
+fn is_same_file(left: &Path, right: &Path) -> bool {
+    fs::canonicalize(left).is_ok_and(|left| fs::canonicalize(right).is_ok_and(|right| left == right))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    fn create_files(directory: &Path) -> NodeFiles {
+        let key = directory.join("secret.key");
+        write_key_file(&key, &[1; 32]).unwrap();
+        let (genesis, data_directory, clock, log_directory) = Default::default();
+        NodeFiles { key, genesis, data_directory, clock, log_directory, clock_offset_ms: 0, next_key: None }
+    }
+
+    #[test]
+    fn mark_the_key_that_a_generated_one_replaces_as_expiring() {
+        let directory = tempfile::tempdir().unwrap();
+        let files = create_files(directory.path());
+        let list_flags =
+            |signers: &[Arc<dyn Signer>]| Vec::from_iter(signers.iter().map(|signer| signer.is_expiring()));
+        let list_flags_at_start = || {
+            let mut signers = vec![Arc::new(read_secret_keys(&files.key).unwrap()) as _];
+            NextKey::open(&files).unwrap().extend_signers(&mut signers);
+            list_flags(&signers)
+        };
+        assert_eq!(list_flags_at_start(), [false]);
+        assert_eq!(list_flags(&NextKey::open(&files).unwrap().provide_key().unwrap()), [true, false]);
+        assert_eq!(list_flags_at_start(), [true, false]);
+    }
+
+    #[test]
+    fn keep_the_file_of_a_configured_next_key() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("./secret.key.next");
+        write_key_file(&path, &[2; 32]).unwrap();
+        let files = NodeFiles { next_key: Some(path.clone()), ..create_files(directory.path()) };
+        let read_keys = || [&files.key, &path].map(|path| read_secret_keys(path).unwrap().get_ed25519_key());
+        let keys = read_keys();
+        let mut next_key = NextKey::open(&files).unwrap();
+        next_key.promote_key(Some(keys[1])).unwrap();
+        assert_eq!(read_keys(), keys);
+
+        let generated_key = next_key.provide_key().unwrap()[2].get_ed25519_key();
+        next_key.promote_key(Some(generated_key)).unwrap();
+        assert_eq!(read_keys(), [generated_key, keys[1]]);
+    }
+
     #[test]
     fn keep_one_next_key_across_restarts_until_it_votes() {
         let directory = tempfile::tempdir().unwrap();
-        let key = directory.path().join("secret.key");
-        write_key_file(&key, &[1; 32]).unwrap();
-        let (genesis, data_directory, clock, log_directory) = Default::default();
-        let files =
-            NodeFiles { key, genesis, data_directory, clock, log_directory, clock_offset_ms: 0, next_key: None };
+        let files = create_files(directory.path());
         let list_keys = |next_key: &mut NextKey| {
             Vec::from_iter(next_key.provide_key().unwrap().iter().map(|signer| signer.get_ed25519_key()))
         };

@@ -53,7 +53,7 @@ impl<Node: SatelliteMachine, Software: FlightSoftware> SatelliteProcess<Node, So
         let mut setup = read_setup(config.satellite, &config.node, &config.plan)?;
         let (mut host, records) = Host::open(config.satellite, &config.node, &config.radio, directory)?;
         let next_key = NextKey::open(&config.node)?;
-        setup.signers.extend(next_key.get_signer().cloned());
+        next_key.extend_signers(&mut setup.signers);
         let mut counter_device = None;
         let counter = match flight_software.read_counter() {
             Ok(Some(value)) => Ok(value),

@@ -28,7 +28,8 @@ impl Replica {
                 let next_keys = signed.operation.list_next_keys(self.get_committee());
                 let own_keys = next_keys.iter().find(|satellite| satellite.id == self.config.node);
                 // Its operator may discard the voting key once the operation is in effect, so that key must not confirm it.
-                let (subject, signer) = match own_keys.and_then(|satellite| self.find_key_signer(&satellite.keys)) {
+                let next_signer = own_keys.and_then(|satellite| self.find_key_signer(&satellite.keys));
+                let (subject, signer) = match next_signer.filter(|signer| self.may_prove_key(&**signer)) {
                     Some(next_signer) => (ReadinessSubject::NextKey(id), next_signer),
                     None => (ReadinessSubject::VotingKey(id), voting_signer.clone()),
                 };
@@ -97,7 +98,13 @@ impl Replica {
 
     /// A satellite that must rejoin could not vote, so it enters the committee only afterwards.
     fn find_admission_signer(&self) -> Option<Arc<dyn Signer>> {
-        self.find_candidate_signer().filter(|_| self.get_voting_status() != VotingStatus::Rejoining)
+        let signer = self.find_candidate_signer().filter(|signer| self.may_prove_key(&**signer));
+        signer.filter(|_| self.get_voting_status() != VotingStatus::Rejoining)
+    }
+
+    /// A voter must not move its vote to a key that it may lack after a restart. A satellite without a vote deletes no key.
+    fn may_prove_key(&self, signer: &dyn Signer) -> bool {
+        !signer.is_expiring() || self.get_committee().get_index(self.config.node).is_none()
     }
 
     /// Lists the pending operations that wait for signatures.

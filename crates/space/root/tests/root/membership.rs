@@ -237,3 +237,40 @@ fn give_no_rank_to_candidate() {
     state.apply_admission(&forge.fleet.context, &certificate).unwrap();
     assert_eq!(Proposer::select(&state.registry, create_view(1)), Proposer::Node(NodeId(5)));
 }
+
+#[test]
+fn take_other_operations_beside_any_number_that_wait_for_keys() {
+    let mut network = start_network(&create_spec(5, 2, LockRule::Unlock), 5);
+    for index in 0..=MAX_GOVERNANCE_COUNT as u16 {
+        let keys = network.forge.create_signer(NodeId(100 + index)).get_node_keys();
+        submit_proven_rekeying(&mut network, NodeId(1), keys);
+    }
+    submit_launch(&mut network, 6..=6);
+    submit_retirement(&mut network, 5..=5);
+    network.wait_until(48, |network| {
+        get_committee(network).get_satellite_keys(NodeId(6)).is_some() && get_committee(network).members.len() == 4
+    });
+
+    let present_keys = get_committee(&network).get_keys(NodeId(1)).unwrap().clone();
+    submit_proven_rekeying(&mut network, NodeId(1), present_keys);
+    network.wait_until(48, |network| network.get_replica(PEER.0).list_pending_operations().count() == 0);
+}
+
+#[test]
+fn prove_no_key_that_a_generated_one_replaces() {
+    for allows_unproven_key in [false, true] {
+        let mut network = start_network(&create_spec(4, 2, LockRule::Unlock), 4);
+        let id = NodeId(2);
+        let (previous, next) = (network.forge.create_signer(NodeId(92)), network.forge.create_signer(id));
+        let keys = previous.get_node_keys();
+        network.extra_signers.extend([(id, std::sync::Arc::new(ExpiringSigner(previous)) as _)]);
+        network.start_nodes(&[id]);
+        match allows_unproven_key {
+            true => submit_operation(&mut network, vec![GovernanceAction::SetSatellite { id, keys }]),
+            false => submit_proven_rekeying(&mut network, id, keys),
+        }
+        network.run_for_hours(48);
+        assert_eq!(get_committee(&network).get_keys(id), Some(&next.get_node_keys()));
+        assert_eq!(get_committee(&network).candidates.len(), usize::from(allows_unproven_key));
+    }
+}
