@@ -114,7 +114,9 @@ fn name_burn_in_export_before_its_outcome_is_downlinked() {
     let burn = cluster.approve_new_command("--satellite 3 --apid 0x100 --data 01 --not-before +15min");
     cluster.wait_for_status(&burn, |status| !status["outcomes"].as_array().unwrap().is_empty());
     cluster.signal_node(&json!("emulator"), rustix::process::Signal::KILL);
-    cluster.wait_for_status(&burn, |status| status["explanation"]["is_run_unknown"] == true || status["is_terminal"] == true);
+    cluster.wait_for_status(&burn, |status| {
+        status["explanation"]["is_run_unknown"] == true || status["is_terminal"] == true
+    });
     let export = cluster.run_client("export claim --satellite 3");
     let output = if export.status.success() { &export.stdout } else { &export.stderr };
     assert!(String::from_utf8_lossy(output).contains(&burn), "{export:?}");

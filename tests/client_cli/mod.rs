@@ -10,6 +10,7 @@ mod explanations;
 mod forwarding;
 mod governance;
 mod governance_preconditions;
+mod governance_waits;
 mod groups;
 mod history;
 mod history_timing;

@@ -76,8 +76,8 @@ pub enum ActionArguments {
         #[arg(value_parser = parse_node)]
         id: NodeId,
         gateway_key: PathBuf,
-        #[arg(required = true)]
-        validator_keys: Vec<PathBuf>,
+        #[command(flatten)]
+        validators: ValidatorArguments,
     },
     /// Let a center's validators close its log, and take its gateway out of the fleet. The log stays provable.
     ///
@@ -90,8 +90,8 @@ pub enum ActionArguments {
     ReplaceValidators {
         #[arg(value_parser = parse_node)]
         id: NodeId,
-        #[arg(required = true)]
-        validator_keys: Vec<PathBuf>,
+        #[command(flatten)]
+        validators: ValidatorArguments,
     },
     /// Close an epoch at its last anchor without its validators. Its later entries are orphaned.
     CloseEpoch {
@@ -154,18 +154,43 @@ pub enum ActionArguments {
     EnableFormat,
 }
 
+#[derive(clap::Args)]
+pub struct ValidatorArguments {
+    #[arg(required = true)]
+    validator_keys: Vec<PathBuf>,
+    /// How many key files to expect [default: as many as the center has validators, or for a new one the first center].
+    #[arg(long)]
+    validator_count: Option<usize>,
+}
+
+impl ValidatorArguments {
+    fn read_validators(&self, registry: &Registry, center: NodeId) -> anyhow::Result<ValidatorSet> {
+        let mut centers = [center].into_iter().chain(registry.list_active_centers());
+        let present = centers.find_map(|center| registry.get_validators(registry.get_current_log(center)?));
+        let key_count = self.validator_keys.len();
+        let expected_count = self.validator_count.or(present.map(|set| set.members.len())).unwrap_or(key_count);
+        anyhow::ensure!(
+            key_count == expected_count,
+            "got {key_count} validator keys, expected {expected_count}; to change the number of validators, and of the \
+             faults that center {center} tolerates, pass --validator-count"
+        );
+        let members = self.validator_keys.iter().map(|path| read_public_keys(path));
+        Ok(ValidatorSet { members: members.collect::<Result<_, _>>()? })
+    }
+}
+
 impl ActionArguments {
+    /// Returns whether the action can select endorsers that its arguments do not name.
+    pub fn has_default_endorsers(&self) -> bool {
+        matches!(self, Self::EnableWitnessVotes | Self::EnableFormat)
+    }
+
     /// `registry` includes the earlier actions of the operation.
     pub async fn create_actions(
         &self,
         session: &ClientSession,
         registry: &Registry,
     ) -> anyhow::Result<Vec<GovernanceAction>> {
-        let read_validators = |paths: &[PathBuf]| {
-            anyhow::Ok(ValidatorSet {
-                members: paths.iter().map(|path| read_public_keys(path)).collect::<Result<_, _>>()?,
-            })
-        };
         Ok(vec![match *self {
             Self::SetPrincipal { id, ref key, ref name, ref roles, ref limits } => {
                 let principal = Principal { name: name.clone(), key: read_public_key(key)?, roles: roles.clone() };
@@ -204,15 +229,16 @@ impl ActionArguments {
             Self::SetGateway { id, ref key } => {
                 GovernanceAction::SetGateway { center: id, keys: read_public_keys(key)? }
             }
-            Self::AddCenter { id, ref gateway_key, ref validator_keys } => GovernanceAction::AddCenter {
+            Self::AddCenter { id, ref gateway_key, ref validators } => GovernanceAction::AddCenter {
                 center: id,
                 gateway: read_public_keys(gateway_key)?,
-                validators: read_validators(validator_keys)?,
+                validators: validators.read_validators(registry, id)?,
             },
             Self::RetireCenter { id } => return create_retirement_actions(session, registry, id),
-            Self::ReplaceValidators { id, ref validator_keys } => {
-                GovernanceAction::ReplaceValidators { center: id, validators: read_validators(validator_keys)? }
-            }
+            Self::ReplaceValidators { id, ref validators } => GovernanceAction::ReplaceValidators {
+                center: id,
+                validators: validators.read_validators(registry, id)?,
+            },
             Self::CloseEpoch { id, epoch } => GovernanceAction::CloseEpoch { log: LogId { center: id, epoch } },
             Self::SetHazardTable { ref file } => return super::hazard_file::read_hazard_actions(file),
             Self::SetContactPlan { ref file, ref name_options } => {

@@ -4,6 +4,32 @@ use anyhow::{bail, ensure};
 use orbital_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
 
+/// Which operations new governance keys may void. Each option is for keys that have leaked.
+#[derive(clap::Args)]
+pub struct LossArguments {
+    /// Replace the governance keys although this center's log cannot be read. An operation that only it holds is then
+    /// void, even a revocation. May be repeated.
+    #[arg(long = "skip-center", value_name = "CENTER", value_parser = crate::commands::names::parse_node)]
+    pub skipped_centers: Vec<NodeId>,
+    /// Replace the governance keys although a change of the satellites or of the finality is pending. It may then be void.
+    #[arg(long)]
+    void_committee_changes: bool,
+}
+
+/// The root postpones a change of its committee during a dispute, and some until the satellites have signed for it.
+fn may_wait(operation: &GovernanceOperation) -> bool {
+    operation.actions.iter().any(|action| {
+        matches!(
+            action,
+            GovernanceAction::SetSatellite { .. }
+                | GovernanceAction::RetireSatellite { .. }
+                | GovernanceAction::SetEndorsers { .. }
+                | GovernanceAction::DisableWitnessVotes {}
+                | GovernanceAction::EnableWitnessVotes {}
+        )
+    })
+}
+
 /// Checks that no log that stays active in `after` can hide an operation, except at the `skipped_centers`.
 pub fn check_unread_logs(unread_logs: &[LogId], skipped_centers: &[NodeId], after: &RootState) -> anyhow::Result<()> {
     let may_hide_operation =
@@ -26,9 +52,8 @@ pub fn check_pending_operations(
     replacement: &GovernanceOperation,
     center: NodeId,
     operations: &BTreeMap<NodeId, Vec<SignedGovernance>>,
-    head: &Registry,
-    pending: &Registry,
-    after: &Registry,
+    accepted_losses: &LossArguments,
+    [head, pending, after]: [&Registry; 3],
 ) -> anyhow::Result<()> {
     let replacement_id = replacement.compute_id();
     // These include the keys of principals whose registration is pending too, and which `after` therefore lacks.
@@ -54,6 +79,12 @@ pub fn check_pending_operations(
                 !is_omitted && remaining.principals == after.principals,
                 "the new governance keys could void a pending revocation; draft the replacement again, into a new file, \
                  which repeats that revocation"
+            );
+            ensure!(
+                !may_wait(&signed.operation) || accepted_losses.void_committee_changes,
+                "the new governance keys could void operation {}, which changes the satellites or the finality and can \
+                 wait; retry once it is in effect or withdrawn. If the keys have leaked, pass --void-committee-changes",
+                signed.operation.compute_id().hash
             );
             // Proposers take the replacement after the operations that reach them with it.
             let has_same_route =

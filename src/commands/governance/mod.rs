@@ -1,11 +1,13 @@
 //! `orbital governance`: drafts, signs and submits changes to the registry.
 
 mod actions;
+mod endorsers;
 mod hazard_file;
 mod key_replacement;
 mod limits;
 mod open_commands;
 mod preconditions;
+mod prediction;
 mod quorum;
 mod readmission;
 mod rekeying;
@@ -80,10 +82,8 @@ enum Step {
         /// Wait until it has taken effect, which takes hours of mission time.
         #[arg(long)]
         wait: bool,
-        /// Replace the governance keys although this center's log cannot be read. An operation that only it holds is then
-        /// void, even a revocation. May be repeated.
-        #[arg(long = "skip-center", value_name = "CENTER", value_parser = super::names::parse_node)]
-        skipped_centers: Vec<NodeId>,
+        #[command(flatten)]
+        accepted_losses: key_replacement::LossArguments,
         #[command(flatten)]
         consent: ConsentArguments,
         #[command(flatten)]
@@ -102,6 +102,9 @@ struct OperationFile {
     open_commands: OpenCommands,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     replaced_principals: Vec<ReplacedPrincipal>,
+    /// The centers that the drafter has left out of the operation's endorsers. It is not signed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    excluded_endorsers: Option<Vec<NodeId>>,
     governance: SignedGovernance,
 }
 
@@ -117,9 +120,9 @@ pub fn run_command(Arguments { step }: Arguments) -> anyhow::Result<()> {
             client.run_session(async |session| draft_action(session, &file, &action, consent).await)
         }
         Step::Sign { file, key, genesis, void_commands } => sign_operation(&file, &key, &genesis, void_commands),
-        Step::Submit { file, wait, skipped_centers, consent, client } => {
+        Step::Submit { file, wait, accepted_losses, consent, client } => {
             client.run_session_with_failover(async |session| {
-                submit::submit_operation(session, &file, wait, &skipped_centers, consent).await
+                submit::submit_operation(session, &file, wait, &accepted_losses, consent).await
             })
         }
     }
@@ -133,13 +136,14 @@ async fn draft_action(
 ) -> anyhow::Result<()> {
     let context = session.client.get_session().get_context();
     let head = session.client.get_session().get_head();
+    let previous_bytes = read_optional_file(path)?;
     let pending_state = session.client.collect_pending_state(None).await.state;
     let mut earlier_actions = Vec::new();
     let mut keeps_commands = consent.keep_commands;
     let mut sequence = head.state.registry.governance_sequence;
     // The actions of a retirement are derived from the registry, so they must not apply to a later one.
     let mut is_queued = !matches!(action, actions::ActionArguments::RetireCenter { .. });
-    if path.exists() {
+    if previous_bytes.is_some() {
         let OperationFile { governance, open_commands, .. } = read_operation(path, context)?;
         keeps_commands = consent.keeps_commands(&open_commands);
         ensure!(governance.signatures.is_empty(), "{} is already signed; draft into a new file", path.display());
@@ -174,8 +178,11 @@ async fn draft_action(
         predict_state(context, &operation, state).context("the action does not apply")?;
         anyhow::Ok(operation)
     };
-    let operation = match extend_operation(&head.state).await {
-        Err(_) if pending_state.registry != head.state.registry => extend_operation(&pending_state).await?,
+    // Default endorsers must include the centers that are being added.
+    let [first_state, second_state] =
+        if action.has_default_endorsers() { [&pending_state, &head.state] } else { [&head.state, &pending_state] };
+    let operation = match extend_operation(first_state).await {
+        Err(_) if pending_state.registry != head.state.registry => extend_operation(second_state).await?,
         result => result?,
     };
     let operation = cover_key_replacement(operation, &head.state.registry, &pending_state.registry);
@@ -198,21 +205,25 @@ async fn draft_action(
         eprintln!("warning: `submit` will refuse this file as it is: {error:#}");
     }
     versions::check_versions(session, before, &after).await?;
-    let open_commands =
-        CommandScanner::new(session, &operation, before, &after).list_open_commands(keeps_commands).await?;
-    open_commands.require_consent(consent.void_commands)?;
+    let expected_state = operation.compute_next_state(&*context.scheme, &head.state).unwrap_or(head.state.clone());
+    let changes = prediction::list_changes(context, [(before, &after), (&head.state, &expected_state)]);
+    let open_commands = CommandScanner::new(session, &operation)
+        .obtain_consent(&changes, keeps_commands, consent.void_commands)
+        .await?;
+    let excluded_endorsers = endorsers::list_excluded_centers(&operation, &after.registry);
     let replaced_principals = replacements::list_replaced_principals(&operation, &before.registry);
     replacements::print_replacements(&replaced_principals);
-    rekeying::print_required_proofs(&operation);
+    rekeying::print_required_proofs(&operation, &head.state.registry);
     let file = OperationFile {
         open_commands,
         replaced_principals,
+        excluded_endorsers,
         format_version: FILE_FORMAT_VERSION,
         genesis_hash: context.genesis_hash,
         governance_keys: head.state.registry.governance_keys.clone(),
         governance: SignedGovernance::create_unsigned(operation),
     };
-    write_operation(path, &file)?;
+    write_operation(path, &file, previous_bytes)?;
     let is_implied = |action: &GovernanceAction| {
         matches!(
             action,
@@ -288,6 +299,7 @@ fn cover_key_replacement(
 
 fn sign_operation(path: &Path, key_path: &Path, genesis_path: &Path, may_void_commands: bool) -> anyhow::Result<()> {
     let context = orbital_config::read_genesis(genesis_path)?.create_context(Arc::new(StandardScheme::default()));
+    let previous_bytes = read_optional_file(path)?;
     let mut file = read_operation(path, &context)?;
     let key = orbital_signer::PrincipalKey::open_file(key_path)?;
     let key_sets = file.governance.operation.get_required_signers(&file.governance_keys).to_vec();
@@ -303,7 +315,7 @@ fn sign_operation(path: &Path, key_path: &Path, genesis_path: &Path, may_void_co
     file.open_commands.require_consent(may_void_commands)?;
     let signature = context.request_signature(&key, &file.governance.operation)?;
     file.governance.insert_signature(key.get_public_key(), signature);
-    write_operation(path, &file)?;
+    write_operation(path, &file, previous_bytes)?;
     let governance = &file.governance;
     println!("{}", serde_json::to_string_pretty(&governance.operation)?);
     let describe_progress = |set: &GovernanceKeys| {
@@ -328,6 +340,22 @@ fn read_operation(path: &Path, context: &CryptoContext) -> anyhow::Result<Operat
     Ok(file)
 }
 
-fn write_operation(path: &Path, file: &OperationFile) -> anyhow::Result<()> {
+fn read_optional_file(path: &Path) -> anyhow::Result<Option<Vec<u8>>> {
+    match std::fs::read(path) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some).with_context(|| format!("cannot read {}", path.display())),
+    }
+}
+
+/// Fails if the file no longer has `previous_bytes`, since the write would then drop another call's action or signature.
+fn write_operation(path: &Path, file: &OperationFile, previous_bytes: Option<Vec<u8>>) -> anyhow::Result<()> {
+    // The write replaces the file, so the lock is on its directory. Some network file systems lock no directory.
+    let directory = std::fs::File::open(std::path::absolute(path)?.with_file_name("."));
+    let _lock = directory.and_then(|directory| directory.lock().map(|()| directory));
+    ensure!(
+        read_optional_file(path)? == previous_bytes,
+        "another call has changed {} meanwhile, so this one has not; repeat it",
+        path.display()
+    );
     Ok(orbital_config::write_text(path, &(serde_json::to_string_pretty(file)? + "\n"))?)
 }

@@ -1,26 +1,26 @@
-//! Lists the open commands that an operation voids, and obtains consent or waits for their end.
+//! Lists the open commands that an operation voids, and obtains consent.
 
-use crate::commands::{
-    client_session::ClientSession, command::CommandView, history_file::format_signers, progress::start_spinner,
-};
+use crate::commands::{client_session::ClientSession, command::CommandView, history_file::format_signers};
 use anyhow::ensure;
 use orbital_client::{CommandFollower, CommandScope, UnreadLog};
 use orbital_history::{StateChange, VoidingCause};
-use orbital_protocol::{CommandId, GovernanceAction, GovernanceOperation, LogId, RootState, escape_text};
+use orbital_protocol::{Center, CommandId, GovernanceAction, GovernanceOperation, LogId, escape_text};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-/// A log that yields nothing for this long counts as unread, so that a dead center barely delays a revocation.
+/// Where an unread log causes only a warning, one that yields nothing for this long counts as unread. So a dead center
+/// barely delays the revocation of a leaked key.
 const READ_PROGRESS_TIMEOUT: Duration = Duration::from_secs(3);
-/// Repeated lookups can find entries without end, and a principal's flood can extend a log without end. After this time,
-/// only an operation that is not urgent continues its scan, and only while it advances in a log.
-const SCAN_TIMEOUT: Duration = Duration::from_secs(60);
-const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// Such a revocation ends its scan after this time.
+const URGENT_SCAN_TIMEOUT: Duration = Duration::from_secs(15);
+/// Any other scan ends after this many request timeouts. Each step of a read at a dead center takes one.
+const SCAN_TIMEOUT_FACTOR: u32 = 6;
 
 #[derive(clap::Args, Clone, Copy)]
 pub struct ConsentArguments {
-    /// Proceed although the operation voids open commands, or makes void ones valid again. They are listed in any case.
+    /// Proceed although the operation voids open commands, makes void ones valid again, or may void those of a log that
+    /// cannot be read. They are listed in any case.
     #[arg(long, global = true)]
     pub void_commands: bool,
     /// Keep the open commands: `submit` logs the operation only once they have ended. Not for a key that has leaked.
@@ -80,88 +80,108 @@ impl OpenCommands {
     }
 }
 
-/// How far a log has been read, and how many entries the lookups at its center have found.
-type LogProgress = BTreeMap<LogId, (u64, u64)>;
+/// How far a log has been read, and how many lookups its center has answered.
+type LogProgress = BTreeMap<LogId, (u64, usize)>;
 
 /// Only progress in an unread log counts, since the others have new commands for as long as the fleet is in use.
-fn has_progress(unread_logs: &[UnreadLog], previous: &LogProgress, current: &LogProgress, elapsed: Duration) -> bool {
-    let mut positions = unread_logs.iter().filter_map(|unread| previous.get(&unread.log).zip(current.get(&unread.log)));
-    positions.any(|((previous_index, previous_found_count), (index, found_count))| {
-        index > previous_index || (elapsed < SCAN_TIMEOUT && found_count > previous_found_count)
-    })
+fn has_progress(unread_logs: &[UnreadLog], previous: &LogProgress, current: &LogProgress) -> bool {
+    unread_logs.iter().any(|unread| previous.get(&unread.log) != current.get(&unread.log))
 }
 
+/// The result of [`CommandScanner::scan_commands`].
+pub struct Scan {
+    pub items: Vec<VoidedCommand>,
+    /// The logs that may hold further commands.
+    pub unread_logs: Vec<UnreadLog>,
+}
+
+/// Keeps what it has read, so that a further scan under other states reads only what is new.
 pub struct CommandScanner<'a> {
     session: &'a ClientSession,
+    operation: &'a GovernanceOperation,
     follower: CommandFollower,
-    change: StateChange<'a>,
-    progress_timeout: Duration,
-    is_urgent: bool,
 }
 
 impl<'a> CommandScanner<'a> {
-    /// `before` and `after` are the states without and with `operation`.
-    pub fn new(
-        session: &'a ClientSession,
-        operation: &GovernanceOperation,
-        before: &'a RootState,
-        after: &'a RootState,
-    ) -> Self {
-        let change = StateChange { context: session.client.get_session().get_context(), before, after };
-        // The end of a dead center's log is known only after the request timeout, which bounds each step of a read.
-        let closes_epoch = operation.actions.iter().any(|action| matches!(action, GovernanceAction::CloseEpoch { .. }));
-        let is_urgent = operation.is_urgent();
-        let progress_timeout = if closes_epoch && !is_urgent { Duration::MAX } else { READ_PROGRESS_TIMEOUT };
-        let scope = session.get_time().map_or(CommandScope::All, CommandScope::OpenAt);
-        Self { session, follower: session.client.follow_selected_commands(scope), change, progress_timeout, is_urgent }
+    pub fn new(session: &'a ClientSession, operation: &'a GovernanceOperation) -> Self {
+        let registry = &session.client.get_session().get_head().state.registry;
+        // Only the outcomes show the commands of a center that was retired without a mirror, and no index lists those.
+        let has_lost_center = !registry.parameters.has_wan && registry.centers.values().any(Center::is_retired);
+        let time = session.get_time().ok().filter(|_| !has_lost_center);
+        let follower = session.client.follow_selected_commands(time.map_or(CommandScope::All, CommandScope::OpenAt));
+        Self { session, operation, follower: follower.look_up_selectively() }
     }
 
-    /// Also warns of each log that could not be read.
-    pub async fn list_open_commands(&self, are_kept: bool) -> anyhow::Result<OpenCommands> {
-        for UnreadLog { log, reason, .. } in self.read_logs().await {
+    /// Prints the commands that one of `changes` voids. Fails if there are any, or an unread log may hold any, unless they
+    /// `are_kept` or the caller `may_void` them.
+    pub async fn obtain_consent(
+        &self,
+        changes: &[StateChange<'_>],
+        are_kept: bool,
+        may_void: bool,
+    ) -> anyhow::Result<OpenCommands> {
+        let needs_all_logs = !are_kept && !may_void && changes.iter().any(StateChange::may_invalidate_commands);
+        let Scan { items, unread_logs } = self.scan_commands(changes, needs_all_logs).await?;
+        for UnreadLog { log, reason, .. } in &unread_logs {
             eprintln!("warning: the operation may also void commands of {log}, which was not read: {reason}");
         }
-        Ok(OpenCommands { are_kept, items: self.list_voided_commands().await? })
+        let open_commands = OpenCommands { are_kept, items };
+        open_commands.require_consent(may_void)?;
+        ensure!(
+            !needs_all_logs || unread_logs.is_empty(),
+            "the operation may void open commands of {} unread logs, so nothing was changed; pass --void-commands to \
+             consent, as for a leaked key, or --keep-commands to wait for those logs, or retry with a longer --timeout",
+            unread_logs.len()
+        );
+        Ok(open_commands)
     }
 
-    /// Waits until every log is read and the operation voids nothing, also of the commands that are issued meanwhile.
-    pub async fn wait_for_commands(&self) -> anyhow::Result<()> {
-        let spinner = start_spinner("waiting for the open commands to end".into());
-        loop {
-            let is_awaited = |unread: &UnreadLog| unread.has_active_holder(&self.change.before.registry);
-            let unread_log_count = self.read_logs().await.into_iter().filter(is_awaited).count();
-            let command_count = self.list_voided_commands().await?.len();
-            if unread_log_count == 0 && command_count == 0 {
-                return Ok(());
-            }
-            spinner
-                .set_message(format!("waiting for {command_count} open commands and {unread_log_count} unread logs"));
-            tokio::time::sleep(POLL_INTERVAL).await;
+    /// With `needs_all_logs`, it waits for the mirrors of a dead center.
+    pub async fn scan_commands(&self, changes: &[StateChange<'_>], needs_all_logs: bool) -> anyhow::Result<Scan> {
+        let changes = Vec::from_iter(changes.iter().copied().filter(StateChange::may_affect_commands));
+        if changes.is_empty() {
+            return Ok(Scan { items: Vec::new(), unread_logs: Vec::new() });
         }
+        let is_urgent = self.operation.is_urgent() && !needs_all_logs;
+        let timeout = if is_urgent { URGENT_SCAN_TIMEOUT } else { self.session.get_timeout() * SCAN_TIMEOUT_FACTOR };
+        let deadline = Instant::now() + timeout;
+        let is_closing = |action: &GovernanceAction| matches!(action, GovernanceAction::CloseEpoch { .. });
+        let waits_for_mirrors = needs_all_logs || (self.operation.actions.iter().any(is_closing) && !is_urgent);
+        let progress_timeout = if waits_for_mirrors { timeout } else { READ_PROGRESS_TIMEOUT };
+        let mut unread_logs = self.read_logs(progress_timeout, deadline).await;
+        let ids = {
+            let catalog = self.follower.lock_catalog().await;
+            Vec::from_iter(changes.iter().flat_map(|change| change.list_candidates(catalog.list_reports())))
+        };
+        if self.follower.require_commands(ids) && self.follower.has_skipped_entries() {
+            unread_logs = self.read_logs(progress_timeout, deadline).await;
+        }
+        Ok(Scan { items: self.list_voided_commands(&changes).await?, unread_logs })
     }
 
-    /// Returns the logs of which entries may be missing.
-    async fn read_logs(&self) -> Vec<UnreadLog> {
-        let logs = Vec::from_iter(self.session.client.get_session().get_head().state.chain.logs.keys().copied());
+    /// Returns the logs of which entries may be missing, and may still be read.
+    async fn read_logs(&self, progress_timeout: Duration, deadline: Instant) -> Vec<UnreadLog> {
+        let state = &self.session.client.get_session().get_head().state;
         let get_position =
-            |log: LogId| (self.follower.get_next_index(log), self.follower.count_found_entries(log.center));
-        let get_progress = || LogProgress::from_iter(logs.iter().map(|log| (*log, get_position(*log))));
-        let start_time = Instant::now();
+            |log: LogId| (self.follower.get_next_index(log), self.follower.count_answered_lookups(log.center));
+        let get_progress = || LogProgress::from_iter(state.chain.logs.keys().map(|log| (*log, get_position(*log))));
         loop {
             let previous_progress = get_progress();
-            let mut unread_logs = self.follower.read_logs(self.progress_timeout).await;
-            unread_logs.retain(|unread| !unread.is_remainder_read);
-            let elapsed = start_time.elapsed();
-            let is_overdue = self.is_urgent && elapsed >= SCAN_TIMEOUT;
-            if is_overdue || !has_progress(&unread_logs, &previous_progress, &get_progress(), elapsed) {
+            let remaining_time = deadline.saturating_duration_since(Instant::now()).max(READ_PROGRESS_TIMEOUT);
+            let mut unread_logs = self.follower.read_logs(progress_timeout.min(remaining_time)).await;
+            unread_logs.retain(|unread| !unread.is_remainder_read && unread.has_active_holder(&state.registry));
+            if Instant::now() >= deadline || !has_progress(&unread_logs, &previous_progress, &get_progress()) {
                 return unread_logs;
             }
         }
     }
 
-    async fn list_voided_commands(&self) -> anyhow::Result<Vec<VoidedCommand>> {
+    async fn list_voided_commands(&self, changes: &[StateChange<'_>]) -> anyhow::Result<Vec<VoidedCommand>> {
         let all_reports = self.follower.list_reports(None, &[]).await;
-        let voided = self.change.list_voided_commands(&all_reports, self.session.get_time()?);
+        let now = self.session.get_time()?;
+        let mut ids = BTreeSet::new();
+        let voided = changes.iter().flat_map(|change| change.list_voided_commands(&all_reports, now));
+        let voided = Vec::from_iter(voided.filter(|(report, _)| ids.insert(report.id)));
         let reports = Vec::from_iter(voided.iter().map(|(report, _)| (*report).clone()));
         let views = CommandView::decode_reports(self.session, &reports).await?;
         let utc = self.session.utc;
@@ -186,17 +206,15 @@ mod tests {
     use orbital_protocol::NodeId;
 
     #[test]
-    fn count_progress_only_in_unread_logs_and_lookups_only_until_timeout() {
+    fn count_progress_only_in_unread_logs() {
         let [live_log, dead_log] = [1001, 1002].map(|center| LogId { center: NodeId(center), epoch: 0 });
         let unread_logs = [UnreadLog::new(dead_log, "no answer")];
         let previous = LogProgress::from([(live_log, (10, 5)), (dead_log, (10, 5))]);
-        let has_progress_at = |live_position, dead_position, elapsed| {
-            let current = [(live_log, live_position), (dead_log, dead_position)].into();
-            has_progress(&unread_logs, &previous, &current, elapsed)
+        let has_progress_at = |live_position, dead_position| {
+            has_progress(&unread_logs, &previous, &[(live_log, live_position), (dead_log, dead_position)].into())
         };
-        assert!(!has_progress_at((20, 9), (10, 5), Duration::ZERO));
-        assert!(has_progress_at((10, 5), (11, 5), SCAN_TIMEOUT));
-        assert!(has_progress_at((10, 5), (10, 6), Duration::ZERO));
-        assert!(!has_progress_at((10, 5), (10, 6), SCAN_TIMEOUT));
+        assert!(!has_progress_at((20, 9), (10, 5)));
+        assert!(has_progress_at((10, 5), (11, 5)));
+        assert!(has_progress_at((10, 5), (10, 6)));
     }
 }

@@ -69,14 +69,17 @@ pub fn check_urgent_actions(operation: &GovernanceOperation) -> anyhow::Result<(
 
 /// Checks the change from `before` to `after` that `operation` makes.
 pub fn check_transition(operation: &GovernanceOperation, before: &RootState, after: &RootState) -> anyhow::Result<()> {
+    operation.check_invariants(&before.registry, &after.registry)?;
+    super::endorsers::check_finality(&before.registry, &after.registry)?;
+    let Parameters { anchor_delay_ms, anchor_interval_ms, .. } = after.registry.parameters;
+    ensure!(
+        anchor_delay_ms <= anchor_interval_ms || before.registry.parameters == after.registry.parameters,
+        "anchor_delay_ms is {anchor_delay_ms}, expected at most anchor_interval_ms, which is {anchor_interval_ms}"
+    );
     for (&id, center) in &after.registry.centers {
         let Some(previous) = before.registry.centers.get(&id) else { continue };
         let is_new_proposer = after.registry.proposers.contains(&id) && !before.registry.proposers.contains(&id);
-        if previous.is_retired() && (center != previous || is_new_proposer) {
-            bail!(
-                "center {id} is retired, or its retirement is pending; draft the operation again, without that center"
-            );
-        }
+        ensure!(!previous.is_retired() || !is_new_proposer, GovernanceError::RetiredCenter(id));
         let opens_closed_epoch = center.epochs.len() > previous.epochs.len() && !after.has_open_epoch(id);
         let ends_center = opens_closed_epoch || center.is_retired() != previous.is_retired();
         ensure!(
@@ -117,8 +120,7 @@ pub fn check_satellite_numbers(
             present_keys.or_else(|| committees.iter().rev().find_map(|committee| committee.get_satellite_keys(*id)));
         ensure!(
             is_rotation || last_keys.is_none_or(|last_keys| last_keys == keys),
-            "satellite {id} is retired, or its retirement is pending, and can return only with its last key; a replacement \
-             needs a new number, or it would run the commands of the retired one"
+            GovernanceError::RetiredSatellite(*id)
         );
     }
     Ok(())
@@ -228,18 +230,20 @@ pub async fn check_voided_changes(session: &ClientSession, before: &Registry, af
     };
     let find_revived_change = async |log| {
         let mut start = EntryLocation { log, index: 0 };
-        loop {
-            let page = tokio::time::timeout(PAGE_TIMEOUT, client.list_control_entries(start)).await??;
-            let Some((last, _)) = page.last() else { return anyhow::Ok(None) };
-            start.index = last.index + 1;
-            for (_, leaf) in page {
-                if let Entry::PlanChange(signed) = leaf.entry
+        let mut end_index = None;
+        while start.index < end_index.unwrap_or(u64::MAX) {
+            let page =
+                tokio::time::timeout(PAGE_TIMEOUT, client.collect_bounded_entries(start, &mut end_index)).await??;
+            start.index = page.last().map_or(u64::MAX, |(last, _)| last.index + 1);
+            for (_, proven) in page {
+                if let Entry::PlanChange(signed) = proven.entry.leaf.entry
                     && is_revived(&signed)
                 {
                     return Ok(Some(signed.change));
                 }
             }
         }
+        anyhow::Ok(None)
     };
     let logs = Vec::from_iter(client.get_session().get_head().state.chain.logs.keys().copied());
     for (log, result) in logs.iter().zip(join_all(logs.iter().map(|log| find_revived_change(*log))).await) {

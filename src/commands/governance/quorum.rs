@@ -17,21 +17,38 @@ async fn fetch_health(session: &ClientSession) -> anyhow::Result<FleetHealth> {
 pub async fn print_satellites(session: &ClientSession) -> anyhow::Result<()> {
     let head = session.client.get_session().get_head();
     let committee = &head.state.registry.committee;
-    let health = fetch_health(session).await.unwrap_or_else(|error| {
+    let (health, pending) = futures::join!(fetch_health(session), session.client.collect_pending_state(None));
+    for log in &pending.unread_logs {
+        eprintln!("warning: {log} was not read, and may hold a pending change");
+    }
+    let health = health.unwrap_or_else(|error| {
         eprintln!("warning: the satellites' states are unknown: {error:#}");
         FleetHealth::default()
     });
     let mut rows = Vec::new();
+    let mut notes = Vec::new();
     let mut lines = vec!["satellite  membership  state".to_owned()];
     for satellite in head.state.registry.list_satellites() {
         let membership = committee.get_membership(satellite);
         let state = health.get_node(satellite).state;
-        rows.push(json!({"satellite": satellite, "membership": membership, "state": state}));
+        let next_keys = pending.state.registry.get_satellite_keys(satellite);
+        let pending_change = (next_keys != committee.get_satellite_keys(satellite)).then_some(if next_keys.is_some() {
+            "new-key"
+        } else {
+            "retirement"
+        });
+        rows.push(
+            json!({"satellite": satellite, "membership": membership, "state": state, "pending_change": pending_change}),
+        );
+        notes.extend(pending_change.map(|change| {
+            format!("Satellite {satellite} has a pending change: {change}. `set-satellite` with its present key withdraws that.")
+        }));
         lines.push(format!("{:>9}  {:<10}  {state}", satellite.0, membership.to_string()));
     }
     let voter_count = committee.members.len();
     let quorum_size = committee.get_quorum_size();
     lines.push(format!("{voter_count} of {} satellites are voters, and {quorum_size} are a quorum.", rows.len()));
+    lines.extend(notes);
     let result = json!({"satellites": rows, "voter_count": voter_count, "quorum_size": quorum_size});
     session.print_result(&result, lines.join("\n"))
 }

@@ -1,7 +1,11 @@
 //! `orbital governance submit`.
 
-use super::open_commands::{CommandScanner, ConsentArguments};
-use super::{OperationFile, key_replacement, preconditions, predict_state, read_operation, replacements};
+use super::key_replacement::LossArguments;
+use super::open_commands::{CommandScanner, ConsentArguments, Scan};
+use super::prediction::Prediction;
+use super::{
+    OperationFile, endorsers, key_replacement, preconditions, predict_state, read_operation, rekeying, replacements,
+};
 use crate::commands::plan::voided_notices::describe_voided_notices;
 use crate::commands::relog::{get_relog_directory, relog_orphaned_entries};
 use crate::commands::{client_session::ClientSession, progress::start_spinner};
@@ -11,23 +15,13 @@ use orbital_protocol::*;
 use std::{path::Path, time::Duration};
 
 const HEAD_POLL_INTERVAL: Duration = Duration::from_millis(250);
-
-/// What an operation would do.
-struct Prediction {
-    /// The state after the other pending operations.
-    pending_state: RootState,
-    /// The state after this operation alone.
-    expected_state: RootState,
-    /// `pending_state` if the operation applies to it, and otherwise that of the head.
-    before: RootState,
-    after: RootState,
-}
+const SCAN_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 pub async fn submit_operation(
     session: &ClientSession,
     path: &Path,
     should_wait: bool,
-    skipped_centers: &[NodeId],
+    accepted_losses: &LossArguments,
     consent: ConsentArguments,
 ) -> anyhow::Result<()> {
     let client = &session.client;
@@ -43,15 +37,27 @@ pub async fn submit_operation(
         });
         return session.print_result(&result, "It is already in effect, so nothing was logged.");
     }
-    let mut prediction = check_operation(session, &file, should_wait, skipped_centers).await?;
-    let scanner = CommandScanner::new(session, operation, &prediction.before, &prediction.after);
-    let open_commands = scanner.list_open_commands(consent.keeps_commands(drafted_commands)).await?;
-    open_commands.require_consent(consent.void_commands)?;
-    if open_commands.are_kept {
-        scanner.wait_for_commands().await?;
-        // The wait can last for days, in which others draft and submit too.
-        client.refresh_head(session.center).await?;
-        prediction = check_operation(session, &file, should_wait, skipped_centers).await?;
+    let mut prediction = Prediction::fetch(session, governance).await?;
+    let scanner = CommandScanner::new(session, operation);
+    let principal = client.get_principal()?;
+    let get_key = |state: &RootState| state.registry.get_client(principal).map(|(key, _)| *key);
+    ensure!(
+        !should_wait || get_key(&prediction.expected_state) == get_key(&prediction.head.state),
+        "this operation revokes or replaces the profile's own key, so it cannot wait; omit --wait, or use --as or --profile"
+    );
+    if prediction.is_logged {
+        eprintln!("The operation is already logged, and stays pending whatever the options of this call are.");
+        if let Err(error) = check_operation(session, &file, &prediction, accepted_losses).await {
+            eprintln!("warning: {error:#}");
+        }
+        scanner.obtain_consent(&prediction.list_changes(context), false, true).await?;
+    } else {
+        check_operation(session, &file, &prediction, accepted_losses).await?;
+        let are_kept = consent.keeps_commands(drafted_commands);
+        scanner.obtain_consent(&prediction.list_changes(context), are_kept, consent.void_commands).await?;
+        if are_kept {
+            prediction = wait_for_commands(session, &scanner, &file, accepted_losses).await?;
+        }
     }
     if should_wait {
         for log in list_closed_logs(operation) {
@@ -59,19 +65,19 @@ pub async fn submit_operation(
             let _best_effort = std::fs::create_dir_all(get_relog_directory(session, log));
         }
     }
-    let Prediction { pending_state, expected_state, before, after } = prediction;
+    let Prediction { head, pending, expected_state, before, after, .. } = prediction;
     let voided_notices =
         describe_voided_notices(session, &before.registry, &after.registry, operation.is_urgent()).await?;
     let submitter = client.open_submitter(session.center);
     let entry = Entry::Governance(Box::new(governance.clone()));
     let location = session.await_receipt(&submitter, submitter.submit_entries(vec![entry])).await?.get_location(0);
-    super::rekeying::print_required_proofs(operation);
+    rekeying::print_required_proofs(operation, &head.state.registry);
     for description in voided_notices {
         eprintln!("warning: {description}");
     }
     // The revocation is logged first, because validators follow it until the new keys are in effect.
     ensure!(
-        !operation.has_revocation() || governance.verify(context, &pending_state.registry.governance_keys).is_ok(),
+        !operation.has_revocation() || governance.verify(context, &pending.state.registry.governance_keys).is_ok(),
         "the revocation is logged, but it may end when the pending governance keys take effect; draft it again now, and sign with the current and the new keys"
     );
     if should_wait {
@@ -92,6 +98,43 @@ pub async fn submit_operation(
         (false, false) => "It takes effect once it is root-final.",
     };
     session.print_result(&result, format!("Logged in {} at index {}. {effect}", location.log, location.index))
+}
+
+/// Waits until every log is read and the operation voids nothing. That can last for days, in which others issue commands
+/// and change the registry, so each scan has its own prediction. Returns the last one, which has passed every check.
+async fn wait_for_commands(
+    session: &ClientSession,
+    scanner: &CommandScanner<'_>,
+    file: &OperationFile,
+    accepted_losses: &LossArguments,
+) -> anyhow::Result<Prediction> {
+    let spinner = start_spinner("waiting for the open commands to end".into());
+    let context = session.client.get_session().get_context();
+    let mut checked: Option<Prediction> = None;
+    loop {
+        match session.client.refresh_head(session.center).await {
+            Err(error) if error.is_retryable() => {
+                tokio::time::sleep(SCAN_POLL_INTERVAL).await;
+                continue;
+            }
+            result => drop(result?),
+        }
+        let prediction = Prediction::fetch(session, &file.governance).await?;
+        let Scan { items, unread_logs } = scanner.scan_commands(&prediction.list_changes(context), false).await?;
+        let (command_count, unread_log_count) = (items.len(), unread_logs.len());
+        if command_count > 0 || unread_log_count > 0 {
+            checked = None;
+            spinner
+                .set_message(format!("waiting for {command_count} open commands and {unread_log_count} unread logs"));
+            tokio::time::sleep(SCAN_POLL_INTERVAL).await;
+        } else if checked.is_some_and(|checked| checked.has_same_registries(&prediction)) {
+            return Ok(prediction);
+        } else {
+            // The checks take time, so another scan follows them.
+            check_operation(session, file, &prediction, accepted_losses).await?;
+            checked = Some(prediction);
+        }
+    }
 }
 
 /// Returns whether a center's head can have earlier governance keys than the session's for longer than a moment.
@@ -146,23 +189,15 @@ fn check_operation_result(result: OperationResult) -> anyhow::Result<()> {
 /// Checks the operation against the session's head and the pending operations.
 async fn check_operation(
     session: &ClientSession,
-    OperationFile { governance, replaced_principals, .. }: &OperationFile,
-    should_wait: bool,
-    skipped_centers: &[NodeId],
-) -> anyhow::Result<Prediction> {
-    let client = &session.client;
-    let context = client.get_session().get_context();
-    let head = client.get_session().get_head();
+    OperationFile { governance, replaced_principals, excluded_endorsers, .. }: &OperationFile,
+    Prediction { head, pending, expected_state, before, after, .. }: &Prediction,
+    accepted_losses: &LossArguments,
+) -> anyhow::Result<()> {
+    let context = session.client.get_session().get_context();
     let operation = &governance.operation;
-    let PendingGovernance { state: pending_state, operations, unread_logs } =
-        client.collect_pending_state(Some(operation)).await;
-    if !operation.is_queued() && head.state.registry.find_operation_record(operation.compute_id().hash).is_none() {
-        preconditions::check_exclusive_sequence(operation.sequence, &head.state.registry, &pending_state.registry)?;
-    }
-    let mut expected_state = head.state.clone();
-    expected_state.apply_governance(context, governance).context("the root would refuse this operation")?;
+    let PendingGovernance { state: pending_state, operations, unread_logs } = pending;
     if let Err(error) = predict_state(context, operation, &head.state)
-        && predict_state(context, operation, &pending_state).is_err()
+        && predict_state(context, operation, pending_state).is_err()
     {
         if !operation.has_revocation() {
             return Err(error.context("the root would refuse this operation"));
@@ -170,48 +205,42 @@ async fn check_operation(
         eprintln!("warning: only a part of this operation will take effect: {error:#}");
     }
     if operation.replaces_governance_keys() {
-        key_replacement::check_unread_logs(&unread_logs, skipped_centers, &expected_state)?;
+        key_replacement::check_unread_logs(unread_logs, &accepted_losses.skipped_centers, expected_state)?;
         key_replacement::check_pending_operations(
             context,
             operation,
             session.center,
-            &operations,
-            &head.state.registry,
-            &pending_state.registry,
-            &expected_state.registry,
+            operations,
+            accepted_losses,
+            [&head.state, pending_state, expected_state].map(|state| &*state.registry),
         )?;
     }
-    let principal = client.get_principal()?;
-    let get_key = |state: &RootState| state.registry.get_client(principal).map(|(key, _)| *key);
-    ensure!(
-        !should_wait || get_key(&expected_state) == get_key(&head.state),
-        "this operation revokes or replaces the profile's own key, so it cannot wait; omit --wait, or use --as or --profile"
-    );
     ensure!(
         operation.has_revocation() || governance.verify(context, &pending_state.registry.governance_keys).is_ok(),
         "the pending governance keys may take effect first, and have not signed this operation; draft it again, and sign with the current and the new keys"
     );
-    super::versions::check_versions(session, &head.state, &expected_state).await?;
-    let mut next_state = pending_state.clone();
-    let (before, after) = match next_state.apply_governance(context, governance) {
-        Ok(_) => (pending_state.clone(), next_state),
-        Err(_) => (head.state.clone(), expected_state.clone()),
-    };
-    preconditions::check_transition(operation, &before, &after)?;
-    head.check_growth(&before, &after)?;
-    preconditions::check_unread_logs(operation, &unread_logs, &before, &after)?;
-    preconditions::check_satellite_numbers(session, operation, &before.registry, &after.registry)?;
-    super::quorum::check_quorum(session, &before.registry, &after.registry).await?;
-    // `after` lacks the actions that the root would refuse.
-    if let Ok(unchecked_state) = operation.compute_next_state(&*context.scheme, &before) {
-        unchecked_state.check_open_epoch_remains(&before)?;
+    super::versions::check_versions(session, before, after).await?;
+    if before.registry != head.state.registry {
+        // The root may take this operation before the pending ones.
+        super::versions::check_versions(session, &head.state, expected_state).await?;
+        super::versions::warn_of_launches(&head.state.registry, &before.registry, &after.registry);
     }
+    // `after` lacks the actions that the root would refuse.
+    let unchecked_state = operation.compute_next_state(&*context.scheme, before).unwrap_or_else(|_| after.clone());
+    preconditions::check_transition(operation, before, &unchecked_state)?;
+    head.check_growth(before, after)?;
+    preconditions::check_unread_logs(operation, unread_logs, before, after)?;
+    preconditions::check_satellite_numbers(session, operation, &before.registry, &after.registry)?;
+    rekeying::check_pending_rekeyings(context, operation, operations.values().flatten(), &head.state.registry)?;
+    rekeying::check_drafted_format(session, operation, &before.registry).await?;
+    super::quorum::check_quorum(session, &before.registry, &after.registry).await?;
+    unchecked_state.check_open_epoch_remains(before)?;
+    endorsers::check_excluded_centers(operation, &after.registry, excluded_endorsers.as_deref())?;
     replacements::check_replacements(operation, &before.registry, replaced_principals)?;
     preconditions::check_planner_shares(session, &before.registry, &after.registry).await?;
     preconditions::check_remaining_plan(session, operation, &before.registry, &after.registry).await?;
     preconditions::check_voided_changes(session, &before.registry, &after.registry).await?;
-    preconditions::check_remaining_principals(operation, &head.state.registry, &pending_state.registry)?;
-    Ok(Prediction { pending_state, expected_state, before, after })
+    preconditions::check_remaining_principals(operation, &head.state.registry, &pending_state.registry)
 }
 
 fn list_closed_logs(operation: &GovernanceOperation) -> impl Iterator<Item = LogId> {

@@ -4,7 +4,7 @@ use crate::commands::client_session::ClientSession;
 use anyhow::ensure;
 use orbital_client::{CommandScope, UnreadLog};
 use orbital_history::SatelliteVersion;
-use orbital_protocol::{MissionTime, NodeId, RootState};
+use orbital_protocol::{MissionTime, NodeId, Registry, RootState};
 use serde_json::json;
 
 /// The first read of the logs covers this period. A gateway logs a statement of a satellite in each pass.
@@ -17,7 +17,8 @@ async fn read_versions(session: &ClientSession, state: &RootState) -> Vec<(NodeI
     let mut lookback_ms = FIRST_LOOKBACK_MS;
     loop {
         let start_time = MissionTime(now.0.saturating_sub(lookback_ms));
-        let follower = session.client.follow_selected_commands(CommandScope::LoggedSince(start_time));
+        let follower =
+            session.client.follow_selected_commands(CommandScope::LoggedSince(start_time)).look_up_selectively();
         let unread_logs = follower.read_logs(session.get_timeout()).await;
         let mut versions = Vec::new();
         for member in state.registry.committee.list_satellites() {
@@ -66,4 +67,16 @@ pub async fn check_versions(session: &ClientSession, before: &RootState, after: 
         Vec::from_iter(names).join(", ")
     );
     Ok(())
+}
+
+/// Warns of each satellite that is launched from `before` to `after`, if an operation that is pending on `head` raises the format.
+pub fn warn_of_launches(head: &Registry, before: &Registry, after: &Registry) {
+    let format = before.get_format();
+    let launched = after.list_satellites().into_iter().filter(|satellite| !before.has_satellite(*satellite));
+    for satellite in launched.filter(|_| format > head.get_format()) {
+        eprintln!(
+            "warning: format {format} is pending, in which satellite {satellite} takes no command unless it has software version {}",
+            format.get_min_software_version()
+        );
+    }
 }

@@ -3,86 +3,79 @@
 use crate::{Client, ClientError};
 use futures::future::join_all;
 use orbital_protocol::gateway::{GatewayRequest, GatewayResponse};
-use orbital_protocol::ledger::{MAX_LOCATION_COUNT, Refusal};
 use orbital_protocol::*;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// Bounds how long a silent gateway delays a revocation.
-const PENDING_STATE_TIMEOUT: Duration = Duration::from_secs(5);
-/// The same for each page of the operations in a log.
-const OPERATION_PAGE_TIMEOUT: Duration = Duration::from_secs(3);
+const GATEWAY_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// The result of [`Client::collect_pending_state`].
+/// The operations that the root may still take, as far as they could be read.
 pub struct PendingGovernance {
+    /// The state of the session's head after those operations.
     pub state: RootState,
-    /// What each center holds. An operation may be invalid, or no longer pending.
+    /// What each center is known to hold. An operation may be invalid, or no longer pending.
     pub operations: BTreeMap<NodeId, Vec<SignedGovernance>>,
     /// The active logs that were needed, and could not be read.
     pub unread_logs: Vec<LogId>,
 }
 
+/// Which active logs are read beside the gateways, which may have lost their validators or be full.
+#[derive(Clone, Copy)]
+enum LogSelection {
+    All,
+    /// Those of this center if its gateway is silent, and all if every gateway is silent or one is full.
+    FallbackAt(NodeId),
+}
+
 impl Client {
-    /// Returns the state that the session's head would have after the operations that any responding gateway holds,
-    /// other than `excluded`. If a gateway is full, it adds those of the active logs.
-    pub async fn get_pending_state(&self, excluded: Option<&GovernanceOperation>) -> RootState {
-        let held = self.fetch_gateway_operations(PENDING_STATE_TIMEOUT).await;
-        let logs = if has_full_gateway(&held) { self.list_active_logs() } else { Vec::new() };
-        let logged = self.fetch_logged_operations(logs, PENDING_STATE_TIMEOUT).await;
-        self.apply_pending_operations(held.into_values().flatten().chain(logged).collect(), excluded)
-    }
-
-    /// Like [`Self::get_pending_state`], but always adds the operations of the active logs, whose validators may reach no
-    /// gateway that answers. It waits `timeout` for all gateways and logs at once.
-    pub(crate) async fn fetch_logged_pending_state(&self, timeout: Duration) -> RootState {
-        let (held, logged) = futures::join!(
-            self.fetch_gateway_operations(timeout),
-            self.fetch_logged_operations(self.list_active_logs(), timeout)
-        );
-        self.apply_pending_operations(held.into_values().flatten().chain(logged).collect(), None)
-    }
-
-    /// Skips each of `logs` that cannot be read within `timeout`.
-    async fn fetch_logged_operations(&self, logs: Vec<LogId>, timeout: Duration) -> Vec<SignedGovernance> {
-        let read_log = |log| async move { self.limit_time(timeout, self.list_logged_operations(log)).await?.ok() };
-        join_all(logs.into_iter().map(read_log)).await.into_iter().flatten().flatten().collect()
-    }
-
-    /// Like [`Self::get_pending_state`], but waits `timeout` for each answer, and returns `None` unless the gateway or the active log of `center` answers.
-    pub async fn fetch_pending_state_at(&self, center: NodeId, timeout: Duration) -> Option<RootState> {
-        let mut operations = self.fetch_gateway_operations(timeout).await;
-        let needs_all_logs = operations.is_empty() || has_full_gateway(&operations);
-        let mut logs = self.list_active_logs();
-        logs.retain(|log| needs_all_logs || (log.center == center && !operations.contains_key(&center)));
-        let read_log = |log: LogId| async move {
-            Some((log.center, self.limit_time(timeout, self.list_logged_operations(log)).await?.ok()?))
-        };
-        for (center, logged) in join_all(logs.into_iter().map(read_log)).await.into_iter().flatten() {
-            operations.entry(center).or_default().extend(logged);
-        }
-        let is_known = operations.contains_key(&center);
-        is_known.then(|| self.apply_pending_operations(operations.into_values().flatten().collect(), None))
-    }
-
-    /// Like [`Self::get_pending_state`], but reads the active logs of each center whose gateway does not answer.
-    ///
-    /// It reads every active log if `excluded` replaces the governance keys, or without a WAN if it is not queued. Such an
-    /// operation conflicts with any other, and a gateway that has lost its validators answers without their operations. It
-    /// also reads them all if a gateway is full.
+    /// Reads the pending operations of every gateway and active log. The resulting state lacks `excluded`.
     pub async fn collect_pending_state(&self, excluded: Option<&GovernanceOperation>) -> PendingGovernance {
-        let mut operations = self.fetch_gateway_operations(PENDING_STATE_TIMEOUT).await;
-        let has_wan = self.get_session().get_head().state.registry.parameters.has_wan;
-        let needs_all_logs = has_full_gateway(&operations)
-            || excluded
-                .is_some_and(|operation| operation.replaces_governance_keys() || !(has_wan || operation.is_queued()));
+        self.read_pending_governance(LogSelection::All, excluded, self.get_timeouts().request).await
+    }
+
+    /// Returns only the state of [`Self::collect_pending_state`], which suffices for a warning and not for a decision.
+    pub async fn get_pending_state(&self, excluded: Option<&GovernanceOperation>) -> RootState {
+        self.collect_pending_state(excluded).await.state
+    }
+
+    /// Like [`Self::get_pending_state`], but waits `timeout` for all gateways and logs at once.
+    pub(crate) async fn fetch_logged_pending_state(&self, timeout: Duration) -> RootState {
+        self.read_pending_governance(LogSelection::All, None, timeout).await.state
+    }
+
+    /// Waits `timeout` for the gateways, and then for the logs that they leave open. Returns `None` unless that has shown
+    /// every operation of `center`.
+    pub async fn fetch_pending_state_at(&self, center: NodeId, timeout: Duration) -> Option<RootState> {
+        let pending = self.read_pending_governance(LogSelection::FallbackAt(center), None, timeout).await;
+        let is_complete =
+            pending.operations.contains_key(&center) && pending.unread_logs.iter().all(|log| log.center != center);
+        is_complete.then_some(pending.state)
+    }
+
+    async fn read_pending_governance(
+        &self,
+        selection: LogSelection,
+        excluded: Option<&GovernanceOperation>,
+        timeout: Duration,
+    ) -> PendingGovernance {
+        let read_log = |log| async move { (log, self.read_governance_entries(log, timeout).await) };
+        let read_gateways = self.fetch_gateway_operations(timeout);
         let mut logs = self.list_active_logs();
-        logs.retain(|log| needs_all_logs || !operations.contains_key(&log.center));
-        let mut unread_logs = Vec::new();
-        for (log, result) in logs.iter().zip(join_all(logs.iter().map(|log| self.list_logged_operations(*log))).await) {
-            match result {
-                Ok(logged) => operations.entry(log.center).or_default().extend(logged),
-                Err(_) => unread_logs.push(*log),
+        let (mut operations, listings) = match selection {
+            LogSelection::All => futures::join!(read_gateways, join_all(logs.into_iter().map(read_log))),
+            LogSelection::FallbackAt(center) => {
+                let held = read_gateways.await;
+                let needs_all_logs = held.is_empty() || has_full_gateway(&held);
+                logs.retain(|log| needs_all_logs || (log.center == center && !held.contains_key(&center)));
+                (held, join_all(logs.into_iter().map(read_log)).await)
             }
+        };
+        let mut unread_logs = Vec::new();
+        for (log, listing) in listings {
+            let logged = listing.list_partial_entries().filter_map(|entry| LoggedOperation::from_leaf(&entry.leaf));
+            operations.entry(log.center).or_default().extend(logged.map(|logged| logged.governance));
+            unread_logs.extend(listing.require_complete().is_err().then_some(log));
         }
         let state = self.apply_pending_operations(operations.values().flatten().cloned().collect(), excluded);
         PendingGovernance { state, operations, unread_logs }
@@ -94,7 +87,8 @@ impl Client {
     }
 
     /// Returns the pending operations of each gateway that answers.
-    async fn fetch_gateway_operations(&self, timeout: Duration) -> BTreeMap<NodeId, Vec<SignedGovernance>> {
+    pub(crate) async fn fetch_gateway_operations(&self, timeout: Duration) -> BTreeMap<NodeId, Vec<SignedGovernance>> {
+        let timeout = timeout.min(GATEWAY_TIMEOUT);
         let fetch_operations = |center| async move {
             match self.limit_time(timeout, self.query_gateway(center, &GatewayRequest::GetPendingOperations)).await {
                 Some(Ok(GatewayResponse::PendingOperations(operations))) => Some((center, operations)),
@@ -103,26 +97,6 @@ impl Client {
         };
         let answers = join_all(self.get_session().0.gateways.iter().map(|gateway| fetch_operations(gateway.center)));
         answers.await.into_iter().flatten().collect()
-    }
-
-    async fn list_logged_operations(&self, log: LogId) -> Result<Vec<SignedGovernance>, ClientError> {
-        let mut operations = Vec::new();
-        let mut locations = BTreeSet::new();
-        for skip_count in (0..).step_by(MAX_LOCATION_COUNT as usize) {
-            let page = self.collect_governance_page(log, skip_count);
-            let (entries, has_unproven_entry) = self.limit_request(log.center, OPERATION_PAGE_TIMEOUT, page).await?;
-            if has_unproven_entry {
-                return Err(Refusal::Unavailable.into());
-            }
-            for entry in entries.into_iter().filter(|entry| locations.insert(entry.location)) {
-                operations.extend(LoggedOperation::from_leaf(&entry.leaf).map(|logged| logged.governance));
-            }
-            // A faulty validator can fill every page with earlier entries, so only distinct ones count.
-            if locations.len() < (skip_count + MAX_LOCATION_COUNT) as usize {
-                break;
-            }
-        }
-        Ok(operations)
     }
 
     fn apply_pending_operations(

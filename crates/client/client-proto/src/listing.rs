@@ -40,6 +40,45 @@ impl Client {
         &self,
         start: EntryLocation,
     ) -> Result<Vec<(EntryLocation, ProvenEntry)>, ClientError> {
+        self.collect_control_page(start, &mut None).await
+    }
+
+    /// Like [`Self::collect_control_entries`], for a loop that must end although the log grows. The first call that finds
+    /// entries in an open log sets `end_index`. No control entry from there on was ground-final before that call.
+    pub async fn collect_bounded_entries(
+        &self,
+        start: EntryLocation,
+        end_index: &mut Option<u64>,
+    ) -> Result<Vec<(EntryLocation, ProvenEntry)>, ClientError> {
+        let log = start.log;
+        let mut listed_end = None;
+        let entries = self.collect_control_page(start, &mut listed_end).await?;
+        let session = self.get_session();
+        if !entries.is_empty() && session.is_log_open(log) && !session.may_have_branches(log) {
+            if listed_end.is_none() && end_index.is_none() {
+                listed_end = self.limit_time(self.get_timeouts().failover * 20, self.fetch_size_bound(log)).await;
+            }
+            *end_index = listed_end.into_iter().chain(*end_index).min();
+        }
+        Ok(entries)
+    }
+
+    /// Returns the largest size that a quorum reports. A faulty validator can only raise it.
+    async fn fetch_size_bound(&self, log: LogId) -> u64 {
+        let fetch_size = |channel: Arc<Channel>| async move {
+            let status = expect_response!(channel, Request::GetStatus, Status);
+            if status.log == log && status.is_ready { Ok(status.size) } else { Err(Refusal::Pending.into()) }
+        };
+        let sizes = self.query_validators(Query::new(log, Agreement::Quorum), fetch_size).await;
+        sizes.into_iter().flatten().max().unwrap_or(u64::MAX)
+    }
+
+    /// Sets `listed_end` to the index after the last listed entry, if each list reaches the end of its validator's log.
+    async fn collect_control_page(
+        &self,
+        start: EntryLocation,
+        listed_end: &mut Option<u64>,
+    ) -> Result<Vec<(EntryLocation, ProvenEntry)>, ClientError> {
         let log = start.log;
         let request = Request::ListControlEntries { log, start_index: start.index, max_count: MAX_LOCATION_COUNT };
         let is_expected = |location: &EntryLocation, leaf: &Leaf| {
@@ -53,6 +92,9 @@ impl Client {
         // A root-final entry shows that the lists are incomplete.
         let is_branch_tail = self.get_session().may_have_branches(log)
             && listing.entries.iter().all(|(_, proven)| proven.entry.status != EntryStatus::RootFinal);
+        if !listing.has_unproven_entry && listing.entries.len() < MAX_LOCATION_COUNT as usize {
+            *listed_end = listing.entries.last().map(|(last, _)| last.index + 1);
+        }
         if listing.proven_end.is_none() && !listing.has_unproven_entry && is_branch_tail {
             return Ok(listing.entries);
         }

@@ -13,7 +13,8 @@ pub(crate) fn list_keyed_satellites(logged: &LoggedOperation) -> impl Iterator<I
 }
 
 impl FleetKeys<'_> {
-    /// Returns when the first of `operations` was logged that is pending and replaces the key of `satellite`.
+    /// Returns when the first of `operations` was logged that is pending and replaces the key of `satellite`. One that
+    /// waits for the proof of the new key does not count: it may never apply, and does not say that the present key has leaked.
     pub(crate) fn find_pending_key_replacement<'a>(
         &self,
         operations: impl Iterator<Item = &'a LoggedOperation>,
@@ -22,6 +23,7 @@ impl FleetKeys<'_> {
         let current_key = self.registries.get_head_registry().get_satellite_keys(satellite)?.ed25519;
         let replaces_key = |logged: &&LoggedOperation| {
             list_keyed_satellites(logged).any(|(id, keys)| id == satellite && keys.ed25519 != current_key)
+                && logged.governance.operation.list_required_key_proofs().all(|id| id != satellite)
                 && self.is_pending(&logged.governance)
         };
         operations.filter(replaces_key).map(|logged| logged.logged_at).min()

@@ -1,5 +1,7 @@
 //! Which open commands a governance operation voids, or releases without their operators.
 
+mod selection;
+
 use crate::{CommandReport, CommandRequest};
 use orbital_protocol::*;
 use std::collections::BTreeMap;
@@ -24,6 +26,8 @@ pub enum VoidingCause {
     WrongIncarnation,
     #[error("{0} closes, and the command is not root-final")]
     EpochClosed(LogId),
+    #[error("center {0} is retired before the satellite has reported the command, and no other center can deliver it")]
+    CenterRetired(NodeId),
     #[error("its predecessor {0} is voided")]
     PredecessorVoided(CommandId),
 }
@@ -138,6 +142,11 @@ impl StateChange<'_> {
         let log = report.location.log;
         let is_closed =
             self.before.get_active_validators(log).is_some() && self.after.get_active_validators(log).is_none();
+        let [before, after] = [self.before, self.after].map(|state| &state.registry);
+        let is_retired = before.is_center_active(log.center) && after.is_center_retired(log.center);
+        if is_retired && !after.parameters.has_wan && report.outcomes.is_empty() {
+            return Some(VoidingCause::CenterRetired(log.center));
+        }
         // A command that its target has signed for outlives its entry.
         (is_closed && report.status != EntryStatus::RootFinal && report.outcomes.is_empty())
             .then_some(VoidingCause::EpochClosed(log))

@@ -7,6 +7,7 @@ mod checks;
 mod conflicts;
 mod explanation;
 mod follower;
+mod governance_pages;
 mod history;
 mod indexed_orders;
 mod issue;

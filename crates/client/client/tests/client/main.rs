@@ -5,6 +5,7 @@ mod command_reports;
 mod commands;
 mod durable;
 mod finality;
+mod governance_reads;
 mod mirror_reports;
 mod mock;
 mod periods;

@@ -192,6 +192,18 @@ fn confirm_no_outcome_with_a_key_whose_replacement_is_pending() {
 }
 
 #[test]
+fn count_outcome_while_a_new_key_waits_for_its_proof() {
+    let mut ledger = Ledger::new();
+    let burn = ledger.log_burn(HOME);
+    let (id, keys) = (SATELLITE, ledger.fleet.create_signer(NEW_KEY).get_node_keys());
+    let actions = vec![GovernanceAction::SetSatellite { id, keys }, GovernanceAction::RequireProvenKey { id }];
+    let operation = ledger.fleet.sign_governance(0, actions);
+    ledger.log_entry(HOME, Entry::Governance(Box::new(operation)));
+    ledger.log_outcome(&burn, Executed);
+    assert_eq!(ledger.create_report(&burn).stage, orbital_history::CommandStage::Reported(Executed));
+}
+
+#[test]
 fn ignore_outcome_under_replaced_key_outside_chain() {
     let mut ledger = Ledger::new();
     let burn = ledger.log_burn(HOME);

@@ -26,6 +26,12 @@ fn list_causes(create_action: impl FnOnce(&Ledger) -> GovernanceAction) -> [Opti
     assert!(change.list_voided_commands(&reports, approved.not_after.add_ms(1)).is_empty());
     let voided = change.list_voided_commands(&reports, ledger.now);
     assert!(voided.iter().all(|(report, _)| report.id != finished.compute_id()));
+    let candidates = change.list_candidates(&reports);
+    for (report, cause) in &voided {
+        assert!(change.may_affect_commands() && candidates.contains(&report.id), "{cause}");
+        assert!(change.may_invalidate_commands() || matches!(cause, EpochClosed(_) | PredecessorVoided(_)), "{cause}");
+    }
+    assert_eq!(candidates.contains(&routine.compute_id()), voided.iter().any(|(report, _)| report.id == reports[2].id));
     std::array::from_fn(|index| Some(voided.iter().find(|(report, _)| report.id == reports[index].id)?.1.clone()))
 }
 

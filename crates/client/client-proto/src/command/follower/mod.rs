@@ -144,7 +144,7 @@ impl CommandFollower {
         LoggedPlanChanges { registries, changes: std::mem::take(&mut *changes) }
     }
 
-    /// Reads every log of the session's head to its end, and returns those for which that failed or took longer than
+    /// Reads every log of the session's head to its present end, and returns those for which that failed or took longer than
     /// `timeout`. A read that takes longer continues in the background.
     pub async fn read_logs(&self, timeout: Duration) -> Vec<UnreadLog> {
         let has_open_log = |unread_logs: &[UnreadLog]| {
@@ -296,9 +296,9 @@ impl CommandFollower {
             .get_session()
             .get_root_log(log)
             .filter(|state| state.status == EpochStatus::Closed && !orbital_history::may_have_lost_tail(state));
-        let end_index = closed_state.map_or(u64::MAX, |state| state.get_size());
-        while start.index < end_index {
-            let page = self.client.collect_control_entries(start).await?;
+        let mut end_index = closed_state.map(|state| state.get_size());
+        while start.index < end_index.unwrap_or(u64::MAX) {
+            let page = self.client.collect_bounded_entries(start, &mut end_index).await?;
             let end = EntryLocation { log, index: page.last().map_or(u64::MAX, |(last, _)| last.index + 1) };
             let mut catalog = self.catalog.lock().await;
             let mut logs = self.logs.lock();

@@ -15,6 +15,8 @@ use std::time::Duration;
 pub(super) struct SkippedEntries {
     /// Every command whose report must be whole.
     required_ids: BTreeSet<CommandId>,
+    /// Whether only the caller adds to `required_ids`.
+    is_selective: bool,
     centers: BTreeMap<NodeId, CenterLookups>,
     /// The last orders of campaigns, of which only the newest are required.
     campaign_ends: Vec<LoggedEntry>,
@@ -28,8 +30,8 @@ struct CenterLookups {
     /// By log, the number of skipped entries, and the time of the last one.
     prefixes: BTreeMap<LogId, (u64, MissionTime)>,
     completed_ids: BTreeSet<CommandId>,
-    /// How many entries the lookups have found.
-    found_count: u64,
+    /// The commands whose lookup has got an answer, which may be partial.
+    answered_ids: BTreeSet<CommandId>,
 }
 
 impl SkippedEntries {
@@ -52,8 +54,23 @@ impl SkippedEntries {
 
 impl CommandFollower {
     /// Returns a number that grows for as long as the lookups of skipped entries at `center` make progress.
-    pub fn count_found_entries(&self, center: NodeId) -> u64 {
-        self.skipped.lock().centers.get(&center).map_or(0, |lookups| lookups.found_count)
+    pub fn count_answered_lookups(&self, center: NodeId) -> usize {
+        self.skipped.lock().centers.get(&center).map_or(0, |lookups| lookups.answered_ids.len())
+    }
+
+    /// Makes the follower look up only the commands of [`Self::require_commands`], and what those depend on. The other
+    /// reports of its catalog can lack outcomes and cancellations, and [`Self::list_reports`] omits them.
+    pub fn look_up_selectively(self) -> Self {
+        self.skipped.lock().is_selective = true;
+        self
+    }
+
+    /// The next read completes the reports of `ids`. Returns whether any was not required before.
+    pub fn require_commands(&self, ids: impl IntoIterator<Item = CommandId>) -> bool {
+        let mut skipped = self.skipped.lock();
+        let previous_count = skipped.required_ids.len();
+        skipped.required_ids.extend(ids);
+        skipped.required_ids.len() > previous_count
     }
 
     /// Returns whether the follower has skipped the start of some log.
@@ -72,8 +89,9 @@ impl CommandFollower {
     }
 
     pub(super) fn record_commands(&self, entry: &Entry) {
-        if self.scope != CommandScope::All {
-            self.skipped.lock().required_ids.extend(entry.list_command_ids());
+        let mut skipped = self.skipped.lock();
+        if self.scope != CommandScope::All && !skipped.is_selective {
+            skipped.required_ids.extend(entry.list_command_ids());
         }
     }
 
@@ -201,7 +219,7 @@ impl CommandFollower {
             let mut catalog = self.catalog.lock().await;
             let mut skipped = self.skipped.lock();
             let lookups = skipped.centers.get_mut(&center).expect("only such a center has lookups");
-            lookups.found_count += listing.entries.len() as u64;
+            lookups.answered_ids.insert(id);
             for (location, proven) in listing.entries {
                 if lookups.prefixes.get(&location.log).is_some_and(|(end_index, _)| location.index < *end_index) {
                     catalog.add_entry(proven.entry.into());
