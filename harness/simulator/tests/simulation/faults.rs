@@ -246,6 +246,17 @@ fn keep_promises_when_only_gateway_forges_time() {
 }
 
 #[test]
+fn start_no_command_early_after_a_correction_that_only_uplinks_confirm() {
+    assert_seeds_pass_in_mode([930_115], FinalityMode::Endorsed);
+}
+
+/// Over a third of the satellites are wiped while governance disables witness votes.
+#[test]
+fn resume_the_root_from_an_uncertified_committee_change() {
+    assert_seeds_pass_in_mode([101_517_124, 55_632], FinalityMode::Endorsed);
+}
+
+#[test]
 fn keep_promises_when_first_final_block_changes_committee() {
     assert_seeds_pass(701_482..701_483);
 }

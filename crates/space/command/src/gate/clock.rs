@@ -43,6 +43,9 @@ pub struct GateClock {
     boot_time_ms: i128,
     /// The reading has stepped, and no later report has confirmed the time without that step.
     may_have_frozen: bool,
+    has_followed_step: bool,
+    /// The gate has followed a step and heard no live gateway, and a gateway's recording agrees with a later step back.
+    has_recorded_step_back: bool,
     margin_ms: u64,
     reports: BTreeMap<NodeId, ClockReport>,
     /// Each peer's last fresh report, if it was taken for delayed.
@@ -67,6 +70,8 @@ impl GateClock {
             uptime_ms: 0,
             boot_time_ms: reading.0.into(),
             may_have_frozen: false,
+            has_followed_step: false,
+            has_recorded_step_back: false,
             margin_ms: LINK_DELAY_MS + (PROCESSING_DELAY_WALL_MS * clock_speed) as u64,
             reports: BTreeMap::new(),
             delayed_reports: BTreeMap::new(),
@@ -89,6 +94,7 @@ impl GateClock {
         let boot_time_ms = self.compute_boot_time_ms(reading);
         let has_stepped = boot_time_ms.abs_diff(previous_ms) > MAX_UNCHECKED_STEP_MS;
         self.may_have_frozen |= has_stepped;
+        self.has_recorded_step_back &= !has_stepped;
         let step_ms = boot_time_ms - self.boot_time_ms;
         if step_ms.unsigned_abs() <= MAX_UNCHECKED_STEP_MS {
             self.boot_time_ms = boot_time_ms;
@@ -99,6 +105,7 @@ impl GateClock {
         }
         tracing::info!(%step_ms, "the gate follows a step of the clock toward the time of its peers");
         self.boot_time_ms = boot_time_ms;
+        self.has_followed_step = true;
         self.update_peer_time();
         true
     }
@@ -108,6 +115,14 @@ impl GateClock {
         let report = ClockReport { boot_time_ms: self.compute_boot_time_ms(time), uptime_ms: self.uptime_ms, is_fresh };
         self.reports.retain(|_, other| report.uptime_ms.saturating_sub(other.uptime_ms) <= MAX_REPORT_AGE_MS);
         self.may_have_frozen &= !self.is_within_margin(report.boot_time_ms, self.boot_time_ms);
+        let stepped_ms = self.compute_boot_time_ms(self.reading);
+        if peer.is_center() && (is_fresh || !self.has_recorded_step_back) {
+            let has_live_gateway = is_fresh || self.reports.iter().any(|(id, other)| id.is_center() && other.is_fresh);
+            self.has_recorded_step_back = self.has_followed_step
+                && !has_live_gateway
+                && stepped_ms < self.boot_time_ms
+                && self.is_within_margin(report.boot_time_ms, stepped_ms);
+        }
         let is_later = |previous: &ClockReport| report.boot_time_ms - previous.boot_time_ms > self.margin_ms.into();
         if is_fresh || self.reports.get(&peer).is_none_or(is_later) {
             self.reports.insert(peer, report);
@@ -213,15 +228,15 @@ impl GateClock {
         TimeBounds { earliest: own.min(peer).min(stepped), latest: own.max(peer).max(stepped) }
     }
 
-    /// Returns the boot time by a step that the gate does not follow, but that a live gateway confirms. The uptime may have
-    /// stood still, which makes all earlier reports wrong.
+    /// Returns the boot time by a step that the gate does not follow, but that a gateway confirms. The uptime may have
+    /// stood still, which makes all earlier reports wrong, or those peers may have been corrected too.
     fn find_confirmed_step_ms(&self) -> Option<i128> {
         let stepped_ms = self.compute_boot_time_ms(self.reading);
         let confirms_step = |(peer, report): (&NodeId, &ClockReport)| {
             peer.is_center() && report.is_fresh && self.is_within_margin(report.boot_time_ms, stepped_ms)
         };
-        let is_forward_step = stepped_ms - self.boot_time_ms > 2 * i128::from(self.margin_ms);
-        (is_forward_step && self.reports.iter().any(confirms_step)).then_some(stepped_ms)
+        let is_step = stepped_ms.abs_diff(self.boot_time_ms) > 2 * u128::from(self.margin_ms);
+        (is_step && (self.has_recorded_step_back || self.reports.iter().any(confirms_step))).then_some(stepped_ms)
     }
 
     /// Satellites can share a faulty time source, so they decide only if as many gateways confirm the step as

@@ -35,6 +35,26 @@ fn take_a_briefing_for_delayed_only_within_its_bound_and_until_its_offset_repeat
 }
 
 #[test]
+fn start_nothing_early_once_a_gateway_confirms_a_step_back_that_older_reports_outvote() {
+    for is_fresh in [true, false] {
+        let mut satellite = TestSatellite::new();
+        let burn = satellite.uplink_order(&create_timed_burn(1, from_hours(5), Some(2 * HOUR_MS as u64)));
+        satellite.run_gate_until(from_hours(1));
+        satellite.clock_offset_ms = HOUR_MS;
+        for peer in [GATEWAY, NodeId(2), NodeId(3)] {
+            satellite.receive_briefing(peer, Briefing { time: from_hours(2), ..satellite.create_briefing() }, is_fresh);
+        }
+        assert_eq!(satellite.gate.get_time(), from_hours(2));
+        satellite.clock_offset_ms = 0;
+        satellite.receive_briefing(NodeId(GATEWAY.0 + 1), satellite.create_briefing(), is_fresh);
+        satellite.run_gate_until(from_minutes(299));
+        assert_eq!(satellite.executed, [], "is_fresh {is_fresh}");
+        satellite.run_gate_until(from_hours(5));
+        assert_eq!(satellite.executed, [burn], "is_fresh {is_fresh}");
+    }
+}
+
+#[test]
 fn execute_on_time_through_step_of_clock() {
     for offset_ms in [YEAR_MS, HOUR_MS, -HOUR_MS] {
         let mut satellite = TestSatellite::new();
