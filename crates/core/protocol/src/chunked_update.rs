@@ -40,7 +40,8 @@ fn is_log_chunked(state: &LogState) -> bool {
     !state.status.is_active() || state.is_disputed()
 }
 
-fn split_encoding(value: &impl BorshSerialize) -> Vec<StateChunk> {
+/// Returns the chunks of the encoding of `value`.
+pub fn split_encoding(value: &impl BorshSerialize) -> Vec<StateChunk> {
     let bytes = codec::encode(value);
     let chunks = fastcdc::v2020::FastCDC::new(&bytes, MIN_CHUNK_BYTES, AVERAGE_CHUNK_BYTES, MAX_CHUNK_BYTES);
     chunks.map(|chunk| StateChunk(bytes[chunk.offset..][..chunk.length].into())).collect()
@@ -131,6 +132,22 @@ impl<Supplier: Ord> ChunkStore<Supplier> {
             share.byte_count -= compute_weight(&oldest.expect("each chunk is in exactly one share"));
         }
         Some(id)
+    }
+
+    pub fn contains_chunk(&self, id: &ChunkId) -> bool {
+        self.chunks.contains_key(id)
+    }
+
+    /// Removes the chunks `ids`, and returns their content. Keeps them if one is missing, or if they exceed `max_bytes`.
+    pub fn take_content(&mut self, ids: &[ChunkId], max_bytes: usize) -> Option<Vec<u8>> {
+        let chunks: Vec<_> = ids.iter().map(|id| Some(&*self.chunks.get(id)?.0)).collect::<Option<_>>()?;
+        let content = (chunks.iter().map(|chunk| chunk.len()).sum::<usize>() <= max_bytes).then(|| chunks.concat())?;
+        let removed = BTreeMap::from_iter(ids.iter().filter_map(|id| self.chunks.remove_entry(id)));
+        for SupplierShare { chunk_ids, byte_count } in self.shares.values_mut() {
+            *byte_count -= chunk_ids.iter().filter_map(|id| removed.get(id)).map(compute_weight).sum::<usize>();
+            chunk_ids.retain(|id| !removed.contains_key(id));
+        }
+        Some(content)
     }
 
     /// Replaces a list of chunks by their content, from this store and from `known`. Any other update is returned as it is.

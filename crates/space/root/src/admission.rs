@@ -12,6 +12,8 @@ use std::collections::{BTreeMap, BTreeSet};
 const ROUND_IDLE_TIMEOUT_MS: u64 = 6 * HOUR_MS;
 /// Bounds the delay from Byzantine candidates that answer one after the other, and the age of a signature at its arrival.
 const MAX_ROUND_DURATION_MS: u64 = 24 * HOUR_MS;
+/// A clock may be 4 hours ahead, as for complaints, and one more allows for the receiver's.
+const MAX_LEAD_HOURS: u32 = 5;
 
 /// Returns the `hour` of [`ReadinessSubject::Admission`] at `time`.
 pub(crate) fn compute_admission_hour(time: MissionTime) -> u32 {
@@ -21,7 +23,7 @@ pub(crate) fn compute_admission_hour(time: MissionTime) -> u32 {
 /// Returns whether a signature of `hour` can show at `now` that its candidate works.
 pub(crate) fn is_recent_hour(now: MissionTime, hour: u32) -> bool {
     let earliest_hour = compute_admission_hour(MissionTime(now.0.saturating_sub(MAX_ROUND_DURATION_MS)));
-    (earliest_hour..=compute_admission_hour(now).saturating_add(1)).contains(&hour)
+    (earliest_hour..=compute_admission_hour(now).saturating_add(MAX_LEAD_HOURS)).contains(&hour)
 }
 
 #[derive(Clone)]

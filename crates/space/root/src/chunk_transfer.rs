@@ -23,6 +23,15 @@ impl ChunkRequest {
     }
 }
 
+/// Returns `chunks` with their indexes. A peer that cannot answer gets all, from a start that differs between passes, so that
+/// short ones add up.
+pub(crate) fn rotate_chunks(chunks: Vec<StateChunk>, now: MissionTime) -> VecDeque<(usize, StateChunk)> {
+    let mut chunks = VecDeque::from_iter(chunks.into_iter().enumerate());
+    let draw = Hash::compute(&now.0.to_le_bytes()).0;
+    chunks.rotate_left(usize::from(u16::from_le_bytes([draw[1], draw[2]])) % chunks.len());
+    chunks
+}
+
 #[derive(Clone)]
 pub(crate) struct OutgoingTransfer {
     height: u64,
@@ -32,12 +41,8 @@ pub(crate) struct OutgoingTransfer {
 }
 
 impl OutgoingTransfer {
-    /// A peer that cannot answer gets all chunks, from a start that differs between passes, so that short ones add up.
     pub fn new(height: u64, chunks: Vec<StateChunk>, now: MissionTime) -> Self {
-        let mut unsent = VecDeque::from_iter(chunks.into_iter().enumerate());
-        let draw = Hash::compute(&now.0.to_le_bytes()).0;
-        unsent.rotate_left(usize::from(u16::from_le_bytes([draw[1], draw[2]])) % unsent.len());
-        Self { height, unsent, has_request: false }
+        Self { height, unsent: rotate_chunks(chunks, now), has_request: false }
     }
 
     pub fn apply_request(&mut self, request: &ChunkRequest) {

@@ -43,6 +43,8 @@ struct HeldHeartbeat {
     arrival: MissionTime,
     /// It is another gateway's, and has arrived from a third node.
     is_indirect: bool,
+    /// The newest heartbeat that its source has sent over the WAN, accepted or not.
+    direct_time: Option<MissionTime>,
 }
 
 impl HeartbeatTable {
@@ -65,12 +67,21 @@ impl HeartbeatTable {
     }
 
     pub fn insert_heartbeat(&mut self, now: MissionTime, signed: Arc<SignedHeartbeat>) {
-        self.0.insert(signed.heartbeat.source, HeldHeartbeat { signed, arrival: now, is_indirect: false });
+        let direct_time = self.0.get(&signed.heartbeat.source).and_then(|held| held.direct_time);
+        self.0.insert(signed.heartbeat.source, HeldHeartbeat { signed, arrival: now, is_indirect: false, direct_time });
     }
 
     /// Records that the newest heartbeat of `source`, another gateway, has come from a third node.
     pub fn mark_indirect(&mut self, source: Proposer) {
-        self.0.entry(source).and_modify(|held| held.is_indirect = true);
+        self.0.entry(source).and_modify(|held| held.is_indirect = held.direct_time < Some(held.signed.heartbeat.time));
+    }
+
+    /// Records that the WAN has just delivered a summary of `source`, or its heartbeat of `time`.
+    pub fn record_direct_message(&mut self, source: Proposer, time: Option<MissionTime>) {
+        if let Some(held) = self.0.get_mut(&source) {
+            held.is_indirect = false;
+            held.direct_time = time.or(held.direct_time);
+        }
     }
 
     /// On a gateway: returns whether another gateway is alive, and the WAN does not deliver its heartbeats.

@@ -42,4 +42,8 @@ pub enum Message {
     /// It and the next stand for [`Self::Block`] and [`Self::Certificate`] in a large fleet.
     PackedBlock(Arc<crate::PackedBlock>),
     PackedCertificate(Arc<crate::PackedCertificate>),
+    /// Stands for a large message of a pass, whose encoding follows in parts. It and the next two need format 5.
+    PartList(Arc<[ChunkId]>),
+    Part(StateChunk),
+    PartRequest(crate::PartRequest),
 }

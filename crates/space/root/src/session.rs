@@ -1,8 +1,8 @@
 //! The state of the exchange with one peer.
 
 use crate::{
-    ChunkRequest, MINUTE_MS, Message, Position, SECOND_MS, chunk_transfer::IncomingTransfer, summary::Knowledge,
-    tree::Node,
+    ChunkRequest, MINUTE_MS, Message, PartRequest, Position, SECOND_MS, chunk_transfer::IncomingTransfer,
+    message_transfer::IncomingParts, summary::Knowledge, tree::Node,
 };
 use orbital_protocol::{Hash, MissionTime, codec};
 use std::{collections::VecDeque, sync::Arc};
@@ -75,6 +75,9 @@ pub(crate) struct Session {
     pub incoming_transfer: Option<IncomingTransfer>,
     /// The unsent answer to that jump.
     pub chunk_request: Option<ChunkRequest>,
+    /// The peer's last list of parts, while some are missing, and the unsent answer to it.
+    pub incoming_parts: Option<IncomingParts>,
+    pub part_request: Option<PartRequest>,
     /// Consecutive blocks from this peer whose signatures are not verified yet, and when they are at the latest.
     pub batch: Vec<Arc<Node>>,
     pub batch_deadline: Option<MissionTime>,

@@ -6,6 +6,7 @@ use crate::{
     block::{BlockKey, get_block_key},
     chunk_transfer::OutgoingTransfer,
     item::ItemKey,
+    message_transfer::OutgoingParts,
     votes::{PHASE_COUNT, get_vote_position},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -27,7 +28,6 @@ pub struct Summary {
     pub(crate) handover_count: u32,
     pub(crate) blocks: Vec<BlockKey>,
     pub(crate) votes: Vec<VoteHeights>,
-    /// Bitmaps in a summary are indexed by [`NodeId`].
     pub(crate) complaints: Vec<(Complaint, Bitmap)>,
     pub(crate) reporters: Option<Bitmap>,
     pub(crate) heartbeats: Vec<(Proposer, MissionTime)>,
@@ -39,8 +39,10 @@ pub struct Summary {
     pub(crate) receiver_votes: Vec<Vote>,
     pub(crate) receiver_report: Option<SignedReport>,
     pub(crate) extension: SummaryExtension,
-    /// Format 3 has three empty lists here.
-    pub(crate) reserved: [u8; 12],
+    /// The signer of each index of the bitmaps. If it is empty, as always before format 5, the index is the [`NodeId`].
+    pub(crate) signer_table: Vec<NodeId>,
+    /// Format 3 has two empty lists here.
+    pub(crate) reserved: [u8; 8],
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -92,8 +94,13 @@ pub(crate) fn create_signer_bitmap(signers: impl DoubleEndedIterator<Item = Node
     Bitmap::from_indexes(bit_count, signers.map(|signer| usize::from(signer.0)))
 }
 
-fn list_signers(bitmap: &Bitmap) -> impl Iterator<Item = NodeId> + '_ {
-    bitmap.list_indexes().map_while(|index| u16::try_from(index).ok()).map(NodeId)
+impl Summary {
+    fn list_signers<'a>(&'a self, bitmap: &'a Bitmap) -> impl Iterator<Item = NodeId> + 'a {
+        bitmap.list_indexes().map_while(|index| match self.signer_table.is_empty() {
+            true => u16::try_from(index).ok().map(NodeId),
+            false => self.signer_table.get(index).copied(),
+        })
+    }
 }
 
 /// A peer's summary, plus what has been sent to it or received from it since.
@@ -103,6 +110,8 @@ pub(crate) struct Knowledge {
     pub handover_count: u32,
     /// The chunks that the peer needs for the head that `progress` already records.
     pub transfer: Option<OutgoingTransfer>,
+    /// The unsent parts of the last message, which this already records.
+    pub parts: Option<OutgoingParts>,
     pub blocks: BTreeSet<BlockKey>,
     /// By [`NodeId`] and [`Phase`]. Every poll compares all votes, so this is no map.
     votes: Vec<[Position; PHASE_COUNT]>,
@@ -122,6 +131,7 @@ pub(crate) struct Knowledge {
 impl From<&Summary> for Knowledge {
     fn from(summary: &Summary) -> Self {
         let head_height = summary.progress.head.height;
+        let list_signers = |bitmap| summary.list_signers(bitmap);
         let votes = summary.votes.iter().flat_map(|group| {
             list_signers(&group.voters).zip(&group.offsets).map(move |(voter, &offset)| {
                 (group.phase, voter, Position { view: group.view, height: head_height.saturating_add(offset.into()) })
@@ -228,6 +238,9 @@ impl Knowledge {
             | Message::PackedCertificate(_)
             | Message::Chunk(_)
             | Message::ChunkRequest(_)
+            | Message::PartList(_)
+            | Message::Part(_)
+            | Message::PartRequest(_)
             | Message::Certificate(_) => {}
             Message::LockReport(signed) => self.report_versions.extend([(signed.signer, signed.report.version)]),
             Message::PlainDenial(signed) => self.denials.extend([(signed.denial.log, signed.signer)]),

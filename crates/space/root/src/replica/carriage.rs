@@ -51,6 +51,18 @@ impl Replica {
         }
     }
 
+    /// A gateway that is no proposer may sign no further heartbeat, so its summaries and duplicates also refute a partition.
+    pub(super) fn record_wan_contact(&mut self, peer: NodeId, message: &Message) {
+        let source = Proposer::Node(peer);
+        match message {
+            Message::Summary(_) => self.heartbeats.record_direct_message(source, None),
+            Message::Heartbeat(signed) if signed.heartbeat.source == source => {
+                self.heartbeats.record_direct_message(source, Some(signed.heartbeat.time));
+            }
+            _ => {}
+        }
+    }
+
     /// Returns whether the pass with `peer` is direct, and such passes have recently sufficed to finalize a block.
     pub fn is_pass_direct(&self, peer: NodeId) -> bool {
         let is_stalled = self

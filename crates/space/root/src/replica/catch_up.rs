@@ -16,7 +16,8 @@ impl Replica {
     /// Takes a final head or a committee change from any source, since both verify from genesis, and nothing else.
     pub fn handle_unauthenticated_message(&mut self, now: MissionTime, message: &Message) {
         self.set_time(now);
-        let outcome = match message {
+        let Some(message) = self.join_parts(None, message.clone()) else { return };
+        let outcome = match &message {
             Message::Handover(handover) => self.receive_handover(handover),
             Message::Jump(update) => self.receive_jump(None, update),
             Message::Chunk(chunk) => self.receive_chunk(None, chunk),

@@ -9,6 +9,7 @@ mod endorse;
 mod jump;
 mod monitor;
 mod pacing;
+mod parts;
 mod peer_heads;
 mod plain_witness;
 mod probe;
@@ -32,6 +33,7 @@ use crate::{
     denial_table::DenialTable,
     get_first_view,
     heartbeat::HeartbeatTable,
+    message_transfer::IncomingParts,
     pool::Pool,
     safety::VoteState,
     session::Session,
@@ -148,9 +150,10 @@ pub struct Replica {
     early_items: VecDeque<Item>,
     /// Verified committee changes that precede the jump to their head, in ascending order of epoch.
     early_handovers: Vec<Handover>,
-    /// The chunks of the next jump, from any number of passes. All unauthenticated peers are one supplier.
+    /// The chunks of the next jump and the parts of large messages, from any number of passes. All unauthenticated peers are one supplier.
     chunk_store: ChunkStore<Option<NodeId>>,
     unauthenticated_transfer: Option<IncomingTransfer>,
+    unauthenticated_parts: Option<IncomingParts>,
 
     sessions: BTreeMap<NodeId, Session>,
     /// Increases whenever there may be something new to send.
@@ -231,6 +234,7 @@ impl Replica {
             early_handovers: Vec::new(),
             chunk_store: ChunkStore::default(),
             unauthenticated_transfer: None,
+            unauthenticated_parts: None,
             sessions: BTreeMap::new(),
             revision: 0,
             needs_sync: false,
@@ -294,6 +298,7 @@ impl Replica {
 
     pub fn handle_timeout(&mut self, now: MissionTime) {
         self.set_time(now);
+        self.expire_complaints();
         self.apply_expired_batches();
         self.handle_session_timeouts();
         self.advance_state();

@@ -112,14 +112,18 @@ impl Replica {
         complaint.is_reachable_from(self.view) && periods.contains(&complaint.period)
     }
 
+    pub(super) fn expire_complaints(&mut self) {
+        let oldest_period = Complaint::compute_period(self.now).saturating_sub(COMPLAINT_LIFETIME_PERIODS);
+        self.complaints.retain(|complaint, _| complaint.period >= oldest_period);
+    }
+
     /// Adds verified signatures, and enters the target view if they complete a quorum.
     pub(super) fn insert_complaints(
         &mut self,
         complaint: Complaint,
         signatures: impl IntoIterator<Item = (NodeId, BlsSignature)>,
     ) {
-        let oldest_period = Complaint::compute_period(self.now).saturating_sub(COMPLAINT_LIFETIME_PERIODS);
-        self.complaints.retain(|complaint, _| complaint.period >= oldest_period);
+        self.expire_complaints();
         let known = self.complaints.entry(complaint).or_default();
         known.extend(signatures);
         self.revision += 1;

@@ -31,10 +31,13 @@ impl Replica {
         if session.is_ignored(now) {
             return;
         }
-        match self.process_message(peer, &message) {
-            Verdict::Accepted => self.retry_deferred(peer),
-            Verdict::Deferred => self.defer_message(peer, message),
-            Verdict::Ignored | Verdict::Invalid(_) => {}
+        if let Some(message) = self.join_parts(Some(peer), message) {
+            self.record_wan_contact(peer, &message);
+            match self.process_message(peer, &message) {
+                Verdict::Accepted => self.retry_deferred(peer),
+                Verdict::Deferred => self.defer_message(peer, message),
+                Verdict::Ignored | Verdict::Invalid(_) => {}
+            }
         }
         if is_new_peer {
             self.evict_closed_session();
@@ -210,6 +213,9 @@ impl Replica {
             Message::Block(signed) => self.receive_block(signed),
             Message::PackedBlock(packed) => self.receive_packed_block(peer, packed),
             Message::PackedCertificate(_) => unreachable!("process_message unpacks certificates"),
+            Message::PartList(_) | Message::Part(_) | Message::PartRequest(_) => {
+                Err(CertificateError::Malformed("parts are too large or hold no message").into())
+            }
             Message::Votes(votes) => self.receive_votes(votes),
             Message::Complaints(batch) => self.receive_complaints(batch),
             Message::Reports(reports) => self.receive_reports(reports),

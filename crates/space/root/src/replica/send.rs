@@ -82,6 +82,12 @@ impl Replica {
         if let Some(request) = session.chunk_request.take() {
             return Some(Message::ChunkRequest(request));
         }
+        if let Some(request) = session.part_request.take() {
+            return Some(Message::PartRequest(request));
+        }
+        if let Some(part) = session.knowledge.as_mut().and_then(|knowledge| knowledge.parts.as_mut()?.poll_part()) {
+            return Some(Message::Part(part));
+        }
         if session.idle_revision == Some(self.revision) {
             return None;
         }
@@ -124,6 +130,7 @@ impl Replica {
         let is_listed = has_summary && kind == SessionKind::Pass;
         let message =
             if is_packed { message.map(|message| self.pack_message(message, &knowledge, is_listed)) } else { message };
+        let message = message.map(|message| self.split_message(message, kind, &mut knowledge));
         self.sessions.get_mut(&peer)?.knowledge = Some(knowledge);
         message
     }
@@ -180,7 +187,7 @@ impl Replica {
             vote.statement.block.height.saturating_sub(progress.head.height).try_into().unwrap_or(u16::MAX)
         };
         let tip_logs = self.tree.get_tip().state.chain.logs.iter().filter(|(_, state)| state.status.is_active());
-        Summary {
+        let mut summary = Summary {
             needs_reply,
             progress,
             handover_count: self.count_handovers(),
@@ -209,8 +216,11 @@ impl Replica {
             receiver_votes: self.votes.iter().filter_map(|table| table.get_vote(peer)).copied().collect(),
             receiver_report: self.reports.get(&peer).copied(),
             extension: self.create_summary_extension(),
+            signer_table: Vec::new(),
             reserved: Default::default(),
-        }
+        };
+        summary.limit_size(self.get_final_state().registry.get_format());
+        summary
     }
 
     fn create_summary_extension(&self) -> SummaryExtension {

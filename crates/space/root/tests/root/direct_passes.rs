@@ -103,6 +103,28 @@ fn take_no_heartbeat_from_before_a_wan_session_for_a_partition() {
 }
 
 #[test]
+fn see_no_partition_once_the_wan_delivers_a_summary_or_the_heartbeat_of_its_signer() {
+    let forge = Forge::new(&FleetSpec::new(4, 3));
+    let signer = NodeId(1003);
+    let sign_heartbeat = |time| {
+        let heartbeat = Heartbeat { source: Proposer::Node(signer), time, silent_proposers: Vec::new() };
+        let signature = forge.fleet.context.sign_bls(&*forge.create_signer(signer), &heartbeat);
+        Message::Heartbeat(Arc::new(SignedHeartbeat { heartbeat, authorization: Authorization::Node(signature) }))
+    };
+    let [first, second, third] = [600, 630, 700].map(MissionTime::from_seconds);
+    let mut gateway = start_gateway(&forge, &[]);
+    gateway.handle_message(first, PEER, sign_heartbeat(first));
+    assert!(gateway.is_wan_partitioned(first));
+    gateway.open_session(first, signer, SessionKind::Wan);
+    gateway.handle_message(first, signer, Message::Summary(Arc::default()));
+    assert!(!gateway.is_wan_partitioned(first));
+    // The direct copy comes too soon after the previous heartbeat to be accepted.
+    gateway.handle_message(second, signer, sign_heartbeat(second));
+    gateway.handle_message(third, PEER, sign_heartbeat(second));
+    assert!(!gateway.is_wan_partitioned(third));
+}
+
+#[test]
 fn send_each_vote_once_however_many_arrive_between_polls() {
     let forge = Forge::new(&FleetSpec::new(600, 3));
     let chain = forge.build_chain(&forge.get_genesis_block(), 0, 1);

@@ -10,6 +10,7 @@ mod large_ruling;
 mod large_state;
 mod limits;
 mod membership;
+mod message_sizes;
 mod model_check;
 mod network;
 mod overtaken_anchors;

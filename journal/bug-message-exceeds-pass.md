@@ -1,0 +1,12 @@
+# An operation that exceeded a pass halted the root and all commands
+
+**Found by** an independent tester (a model), with uplinks of 1 kbps and a hazard table of 60 kB. Each pass sent the same block from its first byte, and no command followed it.
+
+**Cause.** Only heads travelled in chunks. A block, an item or a committee change was one message, and no link state outlasts a pass.
+
+**Fix.** From format 5 on, a pass sends any root message above 16 KiB as a list of hashes and the parts that it names. The parts wait in the store of the head's chunks, so the transfer resumes in any pass, from any peer.
+The receiver answers the list with what it lacks. Commands take their turn between parts, and the pass limit now also ends such a message.
+
+**Cost.** 16 bytes per 4 KiB. The parts are in memory, so a restart or a jump to a newer head drops them.
+
+**Test.** `finalize_an_operation_that_exceeds_every_pass`.
