@@ -44,7 +44,7 @@ pub struct GateClock {
     /// The reading has stepped, and no later report has confirmed the time without that step.
     may_have_frozen: bool,
     has_followed_step: bool,
-    /// The gate has followed a step and heard no live gateway, and a gateway's recording agrees with a later step back.
+    /// No live gateway's time is known, and a gateway's recording agrees with a step back of the reading.
     has_recorded_step_back: bool,
     margin_ms: u64,
     reports: BTreeMap<NodeId, ClockReport>,
@@ -235,7 +235,9 @@ impl GateClock {
         let confirms_step = |(peer, report): (&NodeId, &ClockReport)| {
             peer.is_center() && report.is_fresh && self.is_within_margin(report.boot_time_ms, stepped_ms)
         };
-        let is_step = stepped_ms.abs_diff(self.boot_time_ms) > 2 * u128::from(self.margin_ms);
+        // One peer's word for a step back counts only against a time that itself rests on the word of peers.
+        let is_step = stepped_ms.abs_diff(self.boot_time_ms) > 2 * u128::from(self.margin_ms)
+            && (stepped_ms > self.boot_time_ms || self.has_followed_step);
         (is_step && (self.has_recorded_step_back || self.reports.iter().any(confirms_step))).then_some(stepped_ms)
     }
 
