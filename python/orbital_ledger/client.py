@@ -241,7 +241,7 @@ class Client:
 
     def issue_key_generation(self, satellite: int | str, **options: Unpack[OrderOptions]) -> str:
         """Let the satellite generate its next key, which `orbital governance draft FILE rekey-satellite ID` registers."""
-        return self._issue_order(self._draft_order(satellite, {"kind": "generate-key"}, **options))
+        return self._issue_order(self._draft_order(satellite, {"kind": "generate-key"}, **options), options)
 
     def preview_campaign(self, path: str | os.PathLike[str]) -> list[OrderReview]:
         """Return what issue_campaign would sign, with forecasts. Nothing is logged or uploaded."""
@@ -250,9 +250,12 @@ class Client:
     def issue_campaign(self, path: str | os.PathLike[str]) -> str:
         """Sign and log every command of a TOML or CSV file, and return the campaign's identifier."""
         orders, images = self._orders.draft_campaign(path, self.principal)
+        entries_json = self._orders.sign_orders(self._genesis, self._key, self.principal, orders)
+        if len(json.loads(_native.split_submissions(entries_json))) > 1:
+            self._check_orders(orders)
         for image in images:
             self._upload_image(image)
-        self._submit_signed("commands", self._orders.sign_orders(self._genesis, self._key, self.principal, orders))
+        self._submit_signed("commands", entries_json)
         return compute_command_id(orders[-1])
 
     def get_campaign(self, campaign_id: str) -> Campaign:
@@ -620,6 +623,15 @@ class Client:
     def _preview_orders(self, orders: list[Json]) -> list[OrderReview]:
         response = self._transport.send_request("POST", f"{self._reader.path}/forecasts", json={"orders": orders})
         return self._review_orders(orders, response["items"])
+
+    def _check_orders(self, orders: list[Json]) -> None:
+        """Raise what would refuse a later submission of `orders`, after the earlier ones have taken effect."""
+        try:
+            self._transport.send_request("POST", f"{self._reader.path}/forecasts", json={"orders": orders})
+        except ApiError as error:
+            # The forecast follows the checks, and needs a gateway.
+            if not is_temporary(error):
+                raise
 
     def _review_orders(self, orders: list[Json], reports: list[Json]) -> list[OrderReview]:
         return [

@@ -74,7 +74,8 @@ class OrderCodec:
 
         self._native.load_dictionaries("[]", self._download_dictionary)
         text = read_text_file(file)
-        return json.loads(self._native.draft_campaign(file.name, text, owner, now_ms, read_image)), images
+        names_table = self._transport.send_request("GET", "v1/names")["table_csv"]
+        return json.loads(self._native.draft_campaign(file.name, text, names_table, owner, now_ms, read_image)), images
 
     def sign_orders(self, genesis: _native.Genesis, key: _native.SigningKey, principal: int, orders: list[Json]) -> str:
         """Return the JSON of the signed entries. Consecutive routine packets for one satellite share a signature."""
@@ -87,9 +88,10 @@ class OrderCodec:
             return None
 
 
-def _format_argument(value: object) -> str:
+def _format_argument(value: object) -> str | Json:
     if isinstance(value, bytes):
-        return value.hex()
+        # Only a binary argument takes this form. Any other would read plain digits as its text or number.
+        return {"$hex": value.hex()}
     if isinstance(value, datetime):
         return value.isoformat()
     raise TypeError(f"an argument cannot have type {type(value).__name__}")

@@ -86,11 +86,13 @@ impl OrderCodec {
         &self,
         file_name: &str,
         text: &str,
+        names_table: &str,
         owner: u32,
         now_ms: u64,
         read_image: &Bound<'_, PyAny>,
     ) -> PyResult<String> {
-        let file = CampaignFile::parse_named(file_name, text).map_err(create_value_error)?;
+        let names = orbital_contact_plan::NodeNames::parse_table(names_table).map_err(create_value_error)?;
+        let file = CampaignFile::parse_with_names(file_name, text, names).map_err(create_value_error)?;
         let mut images = std::collections::BTreeMap::new();
         for path in file.list_image_paths() {
             images.extend(BlobId::from_bytes(read_image.call1((path,))?.extract()?).map(|id| (path.to_owned(), id)));

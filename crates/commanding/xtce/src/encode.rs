@@ -307,8 +307,12 @@ impl DataType {
 }
 
 fn parse_bytes(data_type: &DataType, value: &Value) -> Result<Vec<u8>, String> {
-    let text = value.as_str().ok_or_else(|| format!("expected a quoted string, found {value}"))?;
-    if matches!(data_type.kind, TypeKind::String(_)) {
+    let is_string = matches!(data_type.kind, TypeKind::String(_));
+    // The Python client sends `bytes` in this form.
+    let tagged =
+        value.as_object().filter(|members| members.len() == 1 && !is_string).and_then(|members| members.get("$hex"));
+    let text = tagged.unwrap_or(value).as_str().ok_or_else(|| format!("expected a quoted string, found {value}"))?;
+    if is_string {
         return Ok(text.into());
     }
     orbital_protocol::parse_hex_bytes(text).map(Vec::from)

@@ -45,8 +45,10 @@ impl Submitter {
     /// Signs `order` as its operator and logs it. A hazardous command then needs [`Self::approve_command`].
     pub async fn issue_command(&self, order: CommandOrder) -> Result<Acknowledgement, ClientError> {
         self.get_client().check_new_order(self.get_center(), &order).await?;
-        self.get_client().announce_orders(self.get_center(), &[&order], false).await?;
-        self.submit_entries(vec![Entry::Command(Box::new(self.sign_new_order(order)?))]).await
+        // An announcement reserves space for a day, so it follows everything else that can refuse the order.
+        let command = self.sign_new_order(order)?;
+        self.get_client().announce_orders(self.get_center(), &[&command.order], false).await?;
+        self.submit_entries(vec![Entry::Command(Box::new(command))]).await
     }
 
     /// Logs a mission gate's packet without reading its predecessor, which is the gate's own.
@@ -157,8 +159,9 @@ impl Submitter {
     /// Signs and logs the orders of a campaign, as [sequences](SignedCommand::sign_orders) where they form any. If one is
     /// invalid, none is logged.
     pub async fn issue_campaign(&self, orders: Vec<CommandOrder>) -> Result<(), ClientError> {
+        let commands = self.sign_new_orders(&orders)?;
         self.get_client().announce_orders(self.get_center(), &Vec::from_iter(&orders), false).await?;
-        self.submit_commands(self.sign_new_orders(&orders)?).await.map(drop)
+        self.submit_commands(commands).await.map(drop)
     }
 
     /// Signs `orders` as their operator, as [sequences](SignedCommand::sign_orders) where they form any. Fails if one is invalid.

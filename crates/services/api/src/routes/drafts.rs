@@ -3,7 +3,7 @@
 use super::{JsonBody, Path, SharedState};
 use crate::error::{ApiError, ApiResult};
 use axum::{Json, extract::State};
-use orbital_client::CommandProgress;
+use orbital_client::{ClientError, CommandProgress, CommandRefusal};
 use orbital_orders::{Arguments, Decoding, OrderError};
 use orbital_protocol::*;
 use serde::{Deserialize, Serialize};
@@ -85,13 +85,18 @@ pub(super) async fn forecast_orders(
         return Err(ApiError::from_invalid_request(format!("orders has more than {MAX_CAMPAIGN_COMMAND_COUNT} items")));
     }
     let orders = Vec::from_iter(&orders);
-    let plan = state.get_fleet_plan().await?;
-    let plan = state.client.select_forecast_plan(&plan, &orders, &[], state.clock.get_time());
     let (dictionaries, registry) = state.load_dictionaries(&orders).await;
     for &order in &orders {
         state.client.check_new_order(center, order).await?;
+        if let Some(owner) = order.extensions.owner {
+            registry
+                .check_principal_limits(owner, order)
+                .map_err(|cause| ClientError::from(CommandRefusal::from(cause)))?;
+        }
     }
     state.client.announce_orders(center, &orders, true).await?;
+    let plan = state.get_fleet_plan().await?;
+    let plan = state.client.select_forecast_plan(&plan, &orders, &[], state.clock.get_time());
     let results = state.client.forecast_orders(center, &orders, &plan, state.clock.get_time()).await?;
     let is_hazardous =
         |order: &&CommandOrder| registry.hazard_table.classify_action(&order.action) == CommandClass::Hazardous;

@@ -68,6 +68,9 @@ struct NamedNode {
 #[derive(Serialize)]
 pub(super) struct NameList {
     items: Vec<NamedNode>,
+    /// Every name of every node. Absent in the answer about one name.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    table_csv: Option<String>,
 }
 
 pub(super) async fn list_names(
@@ -75,12 +78,13 @@ pub(super) async fn list_names(
     Query(filter): Query<NameFilter>,
 ) -> ApiResult<Json<NameList>> {
     let names = state.get_node_names();
+    let table_csv = filter.name.is_none().then(|| names.format_table());
     let nodes = match filter.name {
         Some(name) => vec![names.parse_node(&name).map_err(ApiError::from_invalid_request)?],
         None => names.list_nodes().collect(),
     };
     let describe_node = |node| NamedNode { node, name: names.get_name(node).map(String::from) };
-    Ok(Json(NameList { items: nodes.into_iter().map(describe_node).collect() }))
+    Ok(Json(NameList { items: nodes.into_iter().map(describe_node).collect(), table_csv }))
 }
 
 impl ServerState {
