@@ -7,6 +7,7 @@ mod commands;
 mod conflicts;
 mod entries;
 mod explanations;
+mod forecasts;
 mod forwarding;
 mod governance;
 mod governance_preconditions;

@@ -66,6 +66,7 @@ paths:
                 required: [items]
                 properties:
                   items: { type: array, items: { type: object, required: [node, name], properties: { node: { $ref: "#/components/schemas/Node" }, name: { type: [string, "null"] } } } }
+                  table_csv: { type: string, description: "Without `name`: every name of every node, as the table that `--names` reads." }
         default: { $ref: "#/components/responses/Error" }
   /v1/session:
     get:
@@ -809,7 +810,7 @@ components:
                   kind:
                     enum: [cancelled, contested, fork-lost, epoch-closed, unapprovable, deadline-passed, wrong-incarnation, voided, voiding-pending, outside-limits,
                            cancellation-pending, cancellation-uncertain, cancellation-voided, predecessor-stopped, image-missing, stalled,
-                           approval-orphaned, preempted, decision-pending, unselected, selection-pending]
+                           approval-orphaned, voided-copy-sent, preempted, decision-pending, decision-uncertain, unselected, selection-pending]
                   text: { type: string }
             forecast_state: { enum: [available, none, unknown], description: "`unknown`: it could have a forecast, but an input was not read." }
             warnings: { type: array, description: The sentences of `text` that apply even beside a forecast., items: { type: string } }

@@ -3,12 +3,14 @@
 use super::{CommandView, OrderFormat, TrackArguments};
 use crate::commands::{client_session::ClientSession, progress::start_spinner};
 use anyhow::{Context, ensure};
-use orbital_client::{CommandReport, CommandStage};
+use orbital_client::{CommandReport, CommandScope, CommandStage};
 use orbital_protocol::{CommandAction, CommandId, OutcomeKind};
 use std::io::IsTerminal;
 use std::time::Duration;
 
 pub const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// A silent center delays the status of a campaign's command by no more than this.
+const CAMPAIGN_READ_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Polls until nothing further can happen to the command, also through outages of the center.
 pub async fn wait_for_outcome(session: &ClientSession, id: CommandId) -> anyhow::Result<CommandReport> {
@@ -42,6 +44,21 @@ pub async fn wait_for_outcome(session: &ClientSession, id: CommandId) -> anyhow:
     }
 }
 
+/// An order names only its campaign's earlier commands, so the later entries are read to find the others.
+async fn add_campaign_refusals(session: &ClientSession, report: &mut CommandReport) -> anyhow::Result<()> {
+    if report.stage == CommandStage::AwaitingApproval && report.command.order.extensions.campaign.is_some() {
+        let start =
+            report.command.order.extensions.issued_at.map_or(report.issued_at, |time| time.min(report.issued_at));
+        let follower = session.client.follow_selected_commands(CommandScope::LoggedSince(start));
+        follower.read_logs(CAMPAIGN_READ_TIMEOUT).await;
+        let head = session.client.get_session().get_head();
+        report.apply_campaign_refusals(
+            &follower.lock_catalog().await.find_campaign_refusals(&head.state, session.get_time()?),
+        );
+    }
+    Ok(())
+}
+
 pub async fn report_command(
     session: &ClientSession,
     TrackArguments { id, wait }: TrackArguments,
@@ -51,6 +68,7 @@ pub async fn report_command(
         .get_command_report(session.center, id)
         .await
         .with_context(|| format!("cannot read command {id}"))?;
+    add_campaign_refusals(session, &mut report).await?;
     if wait {
         report.apply_time(session.get_time()?);
         let CommandView { progress, explanation, .. } =

@@ -1,5 +1,6 @@
 //! Collects the inputs of forecasts from gateways and ledgers.
 
+use crate::predecessors::sort_topologically;
 use crate::{Client, ClientError, CommandReport, CommandStage};
 use futures::future::join_all;
 use orbital_contact_plan::{ContactPlan, FleetPlan};
@@ -10,12 +11,10 @@ use orbital_history::{CommandRequest, CommandStatus, Obstacle, StatusEvidence};
 use orbital_protocol::*;
 use serde::Serialize;
 use std::borrow::Cow;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A center without a quorum delays a forecast by no more than this.
 const QUORUM_PROBE_TIMEOUT: std::time::Duration = std::time::Duration::from_millis(500);
-/// A gate keeps no more commands waiting, so a longer chain cannot be on board at once.
-const MAX_PREDECESSOR_COUNT: usize = 256;
 /// The planner service has booked the uplink of a command this long after its approval.
 const PLANNING_DELAY_MS: u64 = 5 * 60_000;
 const CONCURRENT_VOTE_READ_COUNT: usize = 16;
@@ -45,6 +44,9 @@ pub struct CommandProgress {
     /// forecast is then about this time.
     #[serde(skip)]
     pub preemption_time: Option<MissionTime>,
+    /// Whether the replacement or selection that would end the command is expected on board, and ready, only after its start.
+    #[serde(skip)]
+    pub is_decision_late: bool,
     /// When the command's cancellation is expected on board.
     #[serde(skip)]
     pub cancellation_arrival: Option<MissionTime>,
@@ -82,16 +84,16 @@ impl CommandProgress {
 
 #[derive(Clone)]
 pub(crate) struct ForecastSubject {
-    id: CommandId,
-    order: CommandOrder,
+    pub id: CommandId,
+    pub order: CommandOrder,
     stage: CommandStage,
-    location: EntryLocation,
+    pub location: EntryLocation,
     logged_at: MissionTime,
     evidence: StatusEvidence,
     /// `None` for a draft or a cancellation.
     status: Option<CommandStatus>,
     /// See [`orbital_history::CommandGroup::find_decision_deadline`].
-    decision_deadline: Option<MissionTime>,
+    pub decision_deadline: Option<MissionTime>,
 }
 
 impl ForecastSubject {
@@ -110,7 +112,7 @@ impl ForecastSubject {
     }
 
     /// The approved copy does not exist yet, so no block covers its index.
-    fn from_unapproved_order(order: &CommandOrder, log: LogId, now: MissionTime) -> Self {
+    pub fn from_unapproved_order(order: &CommandOrder, log: LogId, now: MissionTime) -> Self {
         Self::new(order, CommandStage::AwaitingApproval, EntryLocation { log, index: u64::MAX }, now)
     }
 
@@ -120,12 +122,14 @@ impl ForecastSubject {
             CommandStage::AwaitingApproval => Self::from_unapproved_order(&command.order, location.log, now),
             stage => Self::new(&command.order, stage, location, logged_at),
         };
-        // The target ends the other members when it accepts a replacement that is ready.
-        let group = report.group.as_ref().filter(|_| report.outcomes.is_empty() || command.order.predecessor.is_some());
+        // The target ends the other members when it accepts a packet that is ready. Other orders can wait on board.
+        let is_ready_on_board =
+            matches!(command.order.action, CommandAction::Packet { .. }) && command.order.predecessor.is_none();
+        let group = report.group.as_ref().filter(|_| report.outcomes.is_empty() || !is_ready_on_board);
         Self { decision_deadline: group.and_then(|group| group.find_decision_deadline(&command.order)), ..subject }
     }
 
-    fn from_request(request: &CommandRequest) -> Self {
+    pub fn from_request(request: &CommandRequest) -> Self {
         Self::new(&request.command.order, request.stage, request.location, request.issued_at)
     }
 
@@ -196,6 +200,7 @@ impl Client {
             results[index].cancellation_arrival =
                 progress.hypothetical_forecast.and_then(|forecast| forecast.uplinked.expected);
         }
+        self.add_decision_forecasts(reports, &mut results, plan, now).await;
         Ok(results)
     }
 
@@ -245,9 +250,9 @@ impl Client {
         Ok(VoteProgress { is_final: progress.is_final || report.class == CommandClass::Routine, ..progress })
     }
 
-    /// Forecasts `reports` and then `other_subjects`, of which each follows its predecessor or has a logged one. A command
+    /// Forecasts `reports` and then `other_subjects`. A command
     /// whose votes or predecessor cannot be read, or that has prerequisites, gets its evidence, and no forecast.
-    async fn forecast_subjects(
+    pub(crate) async fn forecast_subjects(
         &self,
         reports: &[&CommandReport],
         other_subjects: Vec<ForecastSubject>,
@@ -272,6 +277,7 @@ impl Client {
         let absent_count =
             self.count_absent_endorsers(registry, &reports, has_draft.then_some(&gateways.link_reports)).await;
         subjects.extend(other_subjects);
+        let subjects = sort_topologically(subjects, |subject| (subject.id, &subject.order));
         let is_draft_voided = |subject: &ForecastSubject| {
             subject.status.is_none() && gateways.is_voided_by_pending_rejoin(&subject.order, &head.state)
         };
@@ -306,9 +312,11 @@ impl Client {
             let target = order.satellite;
             let not_after = order.get_start_deadline();
             let input = ForecastInput { now, plan, registry, center, target, logged_at, not_after, progress, health };
-            let is_unanchored = stage == CommandStage::AwaitingRoot && !progress.is_final && progress.height.is_none();
+            let is_anchored = progress.is_final || progress.height.is_some() || progress.proposal.is_anchored;
+            // Without a WAN, no mirror releases the commands of a stopped center.
+            let needs_center = stage == CommandStage::AwaitingRoot && !(is_anchored && registry.parameters.has_wan);
             let prerequisites = Prerequisites {
-                awaits_center: is_unanchored && stopped_centers.contains(&center),
+                awaits_center: needs_center && stopped_centers.contains(&center),
                 predecessor: order.predecessor.and_then(|id| indexes.get(&id).copied()),
                 is_blocked: order.predecessor.is_some_and(|id| !runnable_ids.contains(&id)),
                 is_accepted: stage == CommandStage::Reported(OutcomeKind::Accepted),
@@ -358,8 +366,11 @@ impl Client {
             async move {
                 let progress = match self.fetch_votes(location, link_reports).await {
                     Ok(progress) => progress,
-                    // Mirrors release the root-final commands of a center that is down.
-                    Err(_) if is_final || stopped_centers.contains(&location.log.center) => VoteProgress::default(),
+                    Err(_) if is_final => VoteProgress::default(),
+                    // The command waits for its center, whatever its votes are.
+                    Err(_) if stopped_centers.contains(&location.log.center) && !registry.parameters.has_wan => {
+                        VoteProgress::default()
+                    }
                     Err(_) => return None,
                 };
                 Some((key, VoteProgress { is_final: progress.is_final || is_final, ..progress }))
@@ -408,52 +419,5 @@ impl Client {
             answer.is_none_or(|result| result.is_err()).then_some(log.center)
         };
         join_all(logs.into_iter().map(probe_center)).await.into_iter().flatten().collect()
-    }
-
-    /// Adds the logged predecessors of `reports` and of `other_subjects`, and puts each command before its successors. Also
-    /// returns the predecessors that could not be read.
-    pub(crate) async fn sort_with_predecessors<'a>(
-        &self,
-        reports: &[&'a CommandReport],
-        other_subjects: &[ForecastSubject],
-    ) -> (Vec<Cow<'a, CommandReport>>, BTreeSet<CommandId>) {
-        let get_predecessor = |report: &CommandReport| {
-            let id = report.command.order.predecessor.filter(|_| !report.is_terminal)?;
-            Some((report.location.log.center, id))
-        };
-        let mut chain_ends = Vec::from_iter(reports.iter().map(|report| (report.location.log.center, report.id)));
-        for ForecastSubject { order, location, .. } in other_subjects {
-            let logged_predecessor = order.predecessor.filter(|id| other_subjects.iter().all(|other| other.id != *id));
-            chain_ends.extend(logged_predecessor.map(|id| (location.log.center, id)));
-        }
-        let known_reports = BTreeMap::from_iter(reports.iter().map(|report| (report.id, *report)));
-        let mut visited_ids = BTreeSet::new();
-        let mut unread_ids = BTreeSet::new();
-        let mut sorted = Vec::new();
-        for chain_end in chain_ends {
-            let mut chain = VecDeque::new();
-            let mut next = Some(chain_end);
-            while let Some((center, id)) = next.filter(|(_, id)| !visited_ids.contains(id))
-                && chain.len() <= MAX_PREDECESSOR_COUNT
-            {
-                visited_ids.insert(id);
-                let report = match known_reports.get(&id) {
-                    Some(report) => Cow::Borrowed(*report),
-                    None => match self.get_command_report(center, id).await {
-                        Ok(report) => Cow::Owned(report),
-                        Err(error) => {
-                            let is_absent =
-                                matches!(error, ClientError::CommandNotFound { .. }) && !error.is_retryable();
-                            unread_ids.extend((!is_absent).then_some(id));
-                            break;
-                        }
-                    },
-                };
-                next = get_predecessor(&report);
-                chain.push_front(report);
-            }
-            sorted.extend(chain);
-        }
-        (sorted, unread_ids)
     }
 }

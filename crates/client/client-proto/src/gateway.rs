@@ -95,9 +95,16 @@ impl Client {
         location: EntryLocation,
     ) -> Result<VoteProgress, ClientError> {
         let EntryLocation { log, index } = location;
-        match self.query_gateway(center, &GatewayRequest::GetVoteProgress { log, index }).await? {
-            GatewayResponse::VoteProgress(progress) => Ok(progress),
-            _ => Err(ClientError::from_invalid_answer("expected VoteProgress")),
+        let progress = match self.query_gateway(center, &GatewayRequest::GetVoteProgress { log, index }).await? {
+            GatewayResponse::VoteProgress(progress) if progress.is_final || progress.height.is_some() => {
+                return Ok(progress);
+            }
+            GatewayResponse::VoteProgress(progress) => progress,
+            _ => return Err(ClientError::from_invalid_answer("expected VoteProgress")),
+        };
+        match self.query_gateway(center, &GatewayRequest::GetProposalStatus { log, index }).await? {
+            GatewayResponse::ProposalStatus(proposal) => Ok(VoteProgress { proposal, ..progress }),
+            _ => Err(ClientError::from_invalid_answer("expected ProposalStatus")),
         }
     }
 

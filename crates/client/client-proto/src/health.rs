@@ -41,11 +41,6 @@ impl Client {
         let has_wan = self.get_session().get_head().state.registry.parameters.has_wan;
         let candidates = reports.iter().filter(|(_, report)| has_wan && report.is_some());
         let gateway = candidates.map(|(gateway, _)| *gateway).min_by_key(|gateway| *gateway != center);
-        let gateway = gateway.unwrap_or(center);
-        if gateway != center {
-            // Only the center's validators release its commands, so without them the votes predict nothing.
-            self.limit_request(center, LINK_REPORT_TIMEOUT, self.refresh_head_from(center)).await?;
-        }
-        self.get_vote_progress(gateway, location).await
+        self.get_vote_progress(gateway.unwrap_or(center), location).await
     }
 }

@@ -56,6 +56,8 @@ pub enum GatewayRequest {
     GetFullLinkReport,
     /// Answered by [`GatewayResponse::StoredBlobs`].
     FindBlobs(Vec<BlobId>),
+    /// Answered by [`GatewayResponse::ProposalStatus`].
+    GetProposalStatus { log: LogId, index: u64 },
 }
 
 /// What a gateway needs to reserve space for an order.
@@ -151,6 +153,7 @@ pub enum GatewayResponse {
     ExcessOrder(Option<ExcessOrder>),
     /// Those of the requested blobs that the gateway holds in full.
     StoredBlobs(Vec<BlobId>),
+    ProposalStatus(crate::ProposalStatus),
 }
 
 /// A gateway's own account of its state. Nothing in it is proven.

@@ -119,6 +119,26 @@ pub struct VoteProgress {
     pub has_witness_votes: bool,
     /// Satellites that have not voted for a long time, and centers that the WAN does not reach.
     pub silent_nodes: Vec<NodeId>,
+    /// A client adds it from a further request, for an entry that no block holds.
+    #[borsh(skip)]
+    #[serde(skip)]
+    pub proposal: ProposalStatus,
+}
+
+/// A gateway's unproven account of what an entry that no block holds waits for.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ProposalStatus {
+    /// Whether the gateway has an anchor with the entry, so that a block needs nothing more of its center.
+    pub is_anchored: bool,
+    /// Set while a block changes the committee. No further anchor is proposed until that is final.
+    pub committee_change: Option<CommitteeChangeVotes>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CommitteeChangeVotes {
+    pub is_prepared: bool,
+    /// Those of the commit phase if `is_prepared`, and otherwise of the prepare phase.
+    pub voters: Vec<NodeId>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]

@@ -64,7 +64,7 @@ pub struct Estimate {
     pub late: Option<MissionTime>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum WindowWarning {
     /// The late case is ready to run only after the validity window or tolerance.
@@ -295,6 +295,16 @@ impl ForecastInput<'_> {
 
     fn compute_root_final(&self, trial_index: usize, topology: &Topology) -> Option<MissionTime> {
         let mut proposal_time = self.compute_proposal_time(topology)?;
+        if let Some(change) = &self.progress.proposal.committee_change {
+            let quorum_size = self.registry.committee.get_quorum_size();
+            let phase_end = self.compute_collection_end(topology, &change.voters, quorum_size)?;
+            let final_time = if change.is_prepared {
+                phase_end
+            } else {
+                self.compute_phase_end(topology, self.center, phase_end, 1)?
+            };
+            proposal_time = proposal_time.max(final_time.add_ms(PROPOSAL_DELAY_MS));
+        }
         if self.awaits_view_change() {
             // A quorum of satellites must complain first. No report says how many have, so the trials span none to all.
             let start = proposal_time.max(self.now);
@@ -422,6 +432,17 @@ mod tests {
         assert_eq!(forecast_command(|_| {}, &progress).root_final.expected, Some(convert_hours(3)));
         progress.silent_nodes = vec![NodeId(2)];
         assert_eq!(forecast_command(|_| {}, &progress).root_final.expected, Some(convert_hours(4)));
+    }
+
+    #[test]
+    fn start_sweep_when_pending_committee_change_is_final() {
+        // Satellites 1 to 3 prepare the change; 3, 4 and 1 commit it; 1 to 3 witness the command.
+        for (is_prepared, expected_hour) in [(false, 7), (true, 5)] {
+            let mut progress = VoteProgress { has_witness_votes: true, ..VoteProgress::default() };
+            let change = orbital_protocol::CommitteeChangeVotes { is_prepared, voters: Vec::new() };
+            progress.proposal.committee_change = Some(change);
+            assert_eq!(forecast_command(|_| {}, &progress).root_final.expected, Some(convert_hours(expected_hour)));
+        }
     }
 
     #[test]

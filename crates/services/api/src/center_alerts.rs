@@ -49,7 +49,7 @@ impl CenterAlert {
             }
             AlertKind::Orphaned => format!(
                 "has ended without its closing entry, which orphans what was not root-final. Run `orbital relog {center} \
-                 {epoch}`, and issue the orphaned commands again"
+                 {epoch}`. An orphaned command that is on board still runs, so cancel it before you issue it again"
             ),
             AlertKind::EndorserAbsent => {
                 "does not endorse anchors, which can double the wait of commands. Restore it, or submit `set-endorsers`".into()

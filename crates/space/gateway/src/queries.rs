@@ -15,6 +15,11 @@ pub fn answer_query(
         GatewayRequest::GetVoteProgress { log, index } => {
             GatewayResponse::VoteProgress(node.get_vote_progress(now, log, index))
         }
+        GatewayRequest::GetProposalStatus { log, index } => {
+            let status =
+                node.get_replica_mut().map(|replica| crate::vote_status::read_proposal_status(replica, log, index));
+            GatewayResponse::ProposalStatus(status.unwrap_or_default())
+        }
         GatewayRequest::GetPendingOperations => {
             let replica = node.get_replica_mut();
             let operations = replica.iter().flat_map(|replica| replica.list_pending_operations());

@@ -1,7 +1,9 @@
 //! Summarizes the root votes that a gateway holds, for operators.
 
 use orbital_protocol::gateway::BlockVotes;
-use orbital_protocol::{BlockId, LogId, MissionTime, NodeId, Phase, RootState, VoteProgress};
+use orbital_protocol::{
+    BlockId, CommitteeChangeVotes, LogId, MissionTime, NodeId, Phase, ProposalStatus, RootState, VoteProgress,
+};
 use orbital_relay::Relay;
 use orbital_root::{Parent, Proposer, Replica};
 use std::cmp::Reverse;
@@ -108,7 +110,22 @@ pub fn read_vote_progress(relay: &Relay, now: MissionTime, log: LogId, index: u6
             .into_iter()
             .chain(registry.list_active_centers().filter(is_cut_off))
             .collect(),
+        proposal: ProposalStatus::default(),
     }
+}
+
+pub fn read_proposal_status(replica: &Replica, log: LogId, index: u64) -> ProposalStatus {
+    let committee_epoch = replica.get_final_state().registry.committee.epoch;
+    let change = replica.list_tip_chain().find(|(block, _)| block.state.registry.committee.epoch != committee_epoch);
+    let committee_change = change.map(|(block, _)| {
+        let is_prepared = block.id.height <= replica.get_status().certified_height;
+        let phase = if is_prepared { Phase::Commit } else { Phase::Prepare };
+        let voters = list_voters(replica, &TipChain::from_replica(replica), phase, block.id.height).collect();
+        CommitteeChangeVotes { is_prepared, voters }
+    });
+    let is_anchored =
+        replica.list_pending_certificates(log).any(|certificate| index < certificate.statement.checkpoint.size);
+    ProposalStatus { is_anchored, committee_change }
 }
 
 /// Remembers the satellites that vote for blocks outside this gateway's chain. Their votes never count, and cannot be

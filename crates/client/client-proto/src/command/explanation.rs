@@ -298,6 +298,13 @@ impl Explainer<'_> {
                 );
             }
         }
+        if self.progress.is_decision_late && !self.status.is_terminal {
+            let start = self.format_time(report.command.order.get_start_time());
+            warnings.push(format!(
+                "WARNING: the replacement or selection is expected to take effect too late, so this command runs at \
+                 {start}. Cancel it if it must not."
+            ));
+        }
         if report.has_pending_release() {
             warnings.push(
                 "WARNING: a pending hazard table makes it routine. A gateway that has that table sends it without an \

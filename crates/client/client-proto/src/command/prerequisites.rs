@@ -1,6 +1,7 @@
 //! Reads the commands of earlier stages, on which the status of a rollout's command depends.
 
 use crate::forecast::ForecastSubject;
+use crate::predecessors::sort_topologically;
 use crate::{Client, CommandReport};
 use orbital_protocol::*;
 use std::borrow::Cow;
@@ -30,22 +31,6 @@ impl Client {
             let result = self.limit_optional_read(center, Box::pin(self.list_reports(center, &ids, Vec::new()))).await;
             reports.extend(result.unwrap_or_default().into_iter().map(Cow::Owned));
         }
-        (sort_topologically(reports), unread_ids)
+        (sort_topologically(reports, |report| (report.id, &report.command.order)), unread_ids)
     }
-}
-
-/// An identifier is a hash over those that its order names, so there is no cycle.
-fn sort_topologically(mut remaining: Vec<Cow<'_, CommandReport>>) -> Vec<Cow<'_, CommandReport>> {
-    let mut remaining_ids = BTreeSet::from_iter(remaining.iter().map(|report| report.id));
-    let mut sorted = Vec::new();
-    while !remaining.is_empty() {
-        sorted.extend(remaining.extract_if(.., |report| {
-            let is_ready = report.command.order.list_required_commands().all(|id| !remaining_ids.contains(&id));
-            if is_ready {
-                remaining_ids.remove(&report.id);
-            }
-            is_ready
-        }));
-    }
-    sorted
 }

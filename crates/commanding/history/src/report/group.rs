@@ -27,7 +27,7 @@ pub struct GroupOrder {
     was_deliverable: bool,
     /// By the satellite's clock.
     #[serde(skip)]
-    last_outcome_time: Option<MissionTime>,
+    pub(crate) last_outcome_time: Option<MissionTime>,
     #[serde(skip)]
     signing_boots: Vec<BootId>,
     /// Operators have confirmed it after the time of its terminal outcome, which a lost disk then had. Another disk may have run it.

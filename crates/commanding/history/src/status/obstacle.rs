@@ -1,7 +1,7 @@
 //! The facts that keep a command from starting.
 
 use super::StatusEvidence;
-use crate::{CommandRefusal, CommandReport, CommandRequest, CommandStage};
+use crate::{CommandRefusal, CommandReport, CommandRequest, CommandStage, GroupOrder};
 use orbital_protocol::*;
 use std::fmt;
 
@@ -31,6 +31,8 @@ pub enum Obstacle {
     WrongIncarnation,
     /// It was authorized, and no copy of it is under the newest registry, or its target is retired.
     Voided,
+    /// It is approved again, and a copy that is now voided was uplinked before. The gate may refuse the command for that.
+    VoidedCopySent,
     /// The cause of [`Self::Voided`], which it follows.
     OutsideLimits(LimitError),
     /// An authorized cancellation is on its way.
@@ -47,7 +49,9 @@ pub enum Obstacle {
     Preempted(CommandId),
     /// This replacement or selection ends it, if the target has that in time.
     DecisionPending(CommandId),
-    /// It is an alternative, and the target has not signed for a selection of it.
+    /// The same, for one that is contested or orphaned. It arrives only if a gateway has received it.
+    DecisionUncertain(CommandId),
+    /// It is an alternative, and the target has not signed for a selection of it since it was last held.
     Unselected {
         is_selection_sent: bool,
     },
@@ -66,6 +70,7 @@ impl Obstacle {
             Self::DeadlinePassed => "deadline-passed",
             Self::WrongIncarnation | Self::Stalled(StallCause::RejoinPending) => "wrong-incarnation",
             Self::Voided => "voided",
+            Self::VoidedCopySent => "voided-copy-sent",
             Self::OutsideLimits(_) => "outside-limits",
             Self::CancellationPending => "cancellation-pending",
             Self::CancellationUncertain => "cancellation-uncertain",
@@ -76,6 +81,7 @@ impl Obstacle {
             Self::Stalled(_) => "stalled",
             Self::Preempted(_) => "preempted",
             Self::DecisionPending(_) => "decision-pending",
+            Self::DecisionUncertain(_) => "decision-uncertain",
             Self::Unselected { is_selection_sent: false } => "unselected",
             Self::Unselected { is_selection_sent: true } => "selection-pending",
         }
@@ -83,7 +89,7 @@ impl Obstacle {
 
     /// Returns whether only a decision in its group, which operators intend, keeps the command from a forecast.
     pub fn is_undecided(&self) -> bool {
-        matches!(self, Self::DecisionPending(_) | Self::Unselected { .. })
+        matches!(self, Self::DecisionPending(_) | Self::DecisionUncertain(_) | Self::Unselected { .. })
     }
 
     /// Returns whether the command is still expected to start, at an unknown time.
@@ -105,6 +111,10 @@ impl fmt::Display for Obstacle {
             Self::DeadlinePassed => "Its last start time has passed.",
             Self::WrongIncarnation => "The satellite has lost its disk, and refuses the orders that were issued before.",
             Self::Voided => "A governance operation has voided it, which the satellite may not know yet.",
+            Self::VoidedCopySent => {
+                "WARNING: a copy with a voided approval was uplinked. The satellite refuses the command if it learns of the \
+                 voiding before the new approval arrives. To be certain, cancel it and issue it again."
+            }
             Self::CancellationPending => "Its cancellation is logged, and the satellite has not signed it yet.",
             Self::CancellationUncertain => {
                 "Its cancellation is contested or orphaned, and stops it only if a gateway has received that. Cancel it again."
@@ -128,6 +138,13 @@ impl fmt::Display for Obstacle {
             Self::Preempted(id) => return write!(formatter, "Command {id} of its group has started, so it does not."),
             Self::DecisionPending(id) => {
                 return write!(formatter, "Replacement or selection {id} ends it, if that is on board before its start.");
+            }
+            Self::DecisionUncertain(id) => {
+                return write!(
+                    formatter,
+                    "WARNING: replacement or selection {id} is contested or orphaned, so this command runs unless a \
+                     gateway has sent that. Replace or select again."
+                );
             }
             Self::Unselected { is_selection_sent: false } => "It is an alternative, and runs only if two people select it.",
             Self::Unselected { is_selection_sent: true } => "Its selection is logged, and the satellite has not signed for that yet.",
@@ -202,6 +219,8 @@ impl CommandReport {
             obstacles.extend((!self.release.has_valid_copy || is_retired).then_some(Obstacle::Voided));
             if !self.release.has_valid_copy {
                 obstacles.extend(self.find_exceeded_limit(&state.registry).map(Obstacle::OutsideLimits));
+            } else if self.has_sent_earlier_copy() {
+                obstacles.push(Obstacle::VoidedCopySent);
             }
             obstacles.extend(self.find_cancellation_obstacle());
         }
@@ -227,6 +246,17 @@ impl CommandReport {
         (depends_on_entry && !log.status.is_active() && self.location.index >= log.get_size()).then_some(&log.status)
     }
 
+    /// The valid copy is the first one, so an earlier approval is voided. The target's first outcome settles which it holds.
+    fn has_sent_earlier_copy(&self) -> bool {
+        let is_earlier_uplink = |delivery: &Delivery| {
+            matches!(delivery.event, DeliveryEvent::Uplinked { .. }) && delivery.time < self.logged_at
+        };
+        self.outcomes.is_empty()
+            && self.class == CommandClass::Hazardous
+            && self.release.approved_at.is_some_and(|time| time < self.logged_at)
+            && self.deliveries.iter().any(is_earlier_uplink)
+    }
+
     fn find_group_obstacle(&self) -> Option<Obstacle> {
         let group = self.group.as_ref()?;
         let order = &self.command.order;
@@ -234,13 +264,26 @@ impl CommandReport {
         if let Some(member) = group.find_started_member().filter(|member| Some(member.get_id()) != choice) {
             return Some(Obstacle::Preempted(member.get_id()));
         }
+        let is_uncertain =
+            |decision: &GroupOrder| matches!(decision.request.stage, CommandStage::Contested | CommandStage::Orphaned);
         if let Some(decision) = self.find_excluding_decision() {
-            return Some(Obstacle::DecisionPending(decision.get_id()));
+            let id = decision.get_id();
+            return Some(if is_uncertain(decision) {
+                Obstacle::DecisionUncertain(id)
+            } else {
+                Obstacle::DecisionPending(id)
+            });
         }
         let list_selections = || group.list_selections(self.id);
-        let is_selected = list_selections().any(|order| order.get_terminal_outcome() == Some(OutcomeKind::Executed));
+        // The disk from which the target held it may predate a selection.
+        let held_at =
+            self.outcomes.iter().rfind(|outcome| outcome.kind == OutcomeKind::Held).map(|outcome| outcome.time);
+        let is_selected = list_selections().any(|selection| {
+            selection.get_terminal_outcome() == Some(OutcomeKind::Executed) && selection.last_outcome_time >= held_at
+        });
+        let is_selection_sent = list_selections().any(|selection| selection.is_open() && !is_uncertain(selection));
         (order.get_group_role() == GroupRole::Alternative && !is_selected)
-            .then(|| Obstacle::Unselected { is_selection_sent: list_selections().any(|order| order.is_open()) })
+            .then_some(Obstacle::Unselected { is_selection_sent })
     }
 
     fn find_cancellation_obstacle(&self) -> Option<Obstacle> {

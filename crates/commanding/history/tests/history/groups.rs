@@ -356,3 +356,41 @@ fn name_members_that_can_run_after_a_cancellation() {
         assert!(text.contains(&format!("can still run: {}", other.compute_id())), "{text}");
     }
 }
+
+/// Returns a default, its alternative and the approved selection of that, which is the last entry.
+fn log_selection(ledger: &mut Ledger) -> [CommandOrder; 3] {
+    let default = ledger.log_burn(HOME);
+    let alternative = log_member(ledger, &default, true, &[OPERATOR, APPROVER]);
+    ledger.log_outcome(&alternative, OutcomeKind::Accepted);
+    ledger.finalize_logs();
+    let selection = draft_selection(ledger, OPERATOR, &alternative, false).unwrap().1;
+    ledger.log_order(OTHER, &selection, &[OPERATOR, APPROVER]);
+    [default, alternative, selection]
+}
+
+#[test]
+fn ask_for_new_selection_if_the_logged_one_is_orphaned_or_contested() {
+    for status in [EntryStatus::Orphaned, EntryStatus::Contested] {
+        let mut ledger = Ledger::new();
+        let [default, alternative, selection] = log_selection(&mut ledger);
+        ledger.entries.last_mut().unwrap().status = status;
+        assert_eq!(
+            ledger.find_obstacle(&default, ledger.now),
+            Some(Obstacle::DecisionUncertain(selection.compute_id()))
+        );
+        let awaited = ledger.derive_status(&ledger.create_report(&alternative), ledger.now).awaited;
+        assert_eq!(awaited, Some(AwaitedEvent::Selection));
+    }
+}
+
+#[test]
+fn count_no_selection_that_precedes_a_hold_of_its_alternative() {
+    let mut ledger = Ledger::new();
+    let [_, alternative, selection] = log_selection(&mut ledger);
+    ledger.log_outcome(&selection, OutcomeKind::Executed);
+    assert_eq!(ledger.find_obstacle(&alternative, ledger.now), None);
+    ledger.log_start();
+    ledger.log_outcome(&alternative, OutcomeKind::Held);
+    ledger.log_outcome(&alternative, OutcomeKind::Accepted);
+    assert_eq!(ledger.find_obstacle(&alternative, ledger.now), Some(Obstacle::Unselected { is_selection_sent: false }));
+}

@@ -306,3 +306,26 @@ fn keep_accepted_command_when_its_epoch_closes() {
     ledger.log_outcome(&order, OutcomeKind::Accepted);
     assert_eq!(count_voided(&ledger), 0);
 }
+
+#[test]
+fn allow_no_forecast_after_new_approval_while_target_may_hold_voided_copy() {
+    for is_sent_before in [false, true] {
+        let mut ledger = Ledger::new();
+        let deputy = add_deputy(&mut ledger);
+        let burn = ledger.log_burn(HOME);
+        ledger.finalize_logs();
+        let log_uplink = |ledger: &mut Ledger| {
+            let event = DeliveryEvent::Uplinked { satellite: SATELLITE };
+            let delivery = Delivery { command: burn.compute_id(), event, time: ledger.now };
+            ledger.log_entry(HOME, Entry::Delivery(Box::new(delivery)));
+        };
+        if is_sent_before {
+            log_uplink(&mut ledger);
+        }
+        ledger.apply_governance(GovernanceAction::RevokePrincipal { id: APPROVER });
+        ledger.log_order(HOME, &burn, &[OPERATOR, deputy]);
+        ledger.finalize_logs();
+        log_uplink(&mut ledger);
+        assert_eq!(ledger.find_obstacle(&burn, ledger.now), is_sent_before.then_some(Obstacle::VoidedCopySent));
+    }
+}

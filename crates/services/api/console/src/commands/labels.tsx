@@ -50,6 +50,8 @@ const OBSTACLE_MARKS: Record<string, string> = {
   stalled: "stalled",
   preempted: "too late",
   "decision-pending": "being replaced",
+  "decision-uncertain": "replace or select again",
+  "voided-copy-sent": "may be refused",
   unselected: "not selected",
   "selection-pending": "selection under way",
 };
