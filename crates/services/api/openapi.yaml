@@ -800,6 +800,8 @@ components:
             awaited: { enum: [null, approval, root-finality, quorum, uplink, acceptance, capacity, image-upload, start, confirmation, selection, cancellation, outcome] }
             expected_ms: { type: [integer, "null"] }
             is_run_unknown: { type: boolean, description: "It may have taken effect, and its target has not signed that it has." }
+            is_decision_late: { type: boolean, description: "It is expected to run, because the replacement or selection that would end it takes effect too late." }
+            decision_deadline_ms: { type: [integer, "null"], description: "Of an open replacement or selection: when another command of its group starts without it." }
             obstacles:
               type: array
               description: Why it is not expected to start, with the decisive cause first.

@@ -35,7 +35,7 @@ pub(crate) enum AlertKind {
     Held,
     /// It has an obstacle, or is not likely enough to start in time.
     AtRisk,
-    /// Its cancellation is not expected on board before it starts, or has failed.
+    /// Its cancellation, or the decision that ends it, is not expected on board before it starts, or has failed.
     CancellationAtRisk,
     /// Its cancellation awaits a second signature. The command can have another alert too.
     CancellationRequested,
@@ -201,7 +201,7 @@ fn classify_command(
 ) -> Option<AlertKind> {
     let order = &report.command.order;
     let deadline = order.get_start_deadline();
-    let is_near = deadline.get_ms_since(now) < WARNING_PERIOD_MS;
+    let is_near = report.find_effective_deadline().get_ms_since(now) < WARNING_PERIOD_MS;
     if progress.evidence.is_cancellation_voiding_pending && report.is_authorized {
         return Some(AlertKind::CancellationAtRisk);
     }
@@ -219,10 +219,14 @@ fn classify_command(
         let is_open = report.is_authorized && !report.is_terminal && now <= deadline;
         return is_open.then_some(AlertKind::CancellationAtRisk);
     }
-    // The replacement or selection has its own alert, and an unselected alternative is not meant to run.
+    // An unselected alternative is not meant to run.
     let is_excluded = status.obstacles.iter().any(|obstacle| matches!(obstacle, Obstacle::DecisionPending(_)));
     let is_unselected = status.obstacles.contains(&Obstacle::Unselected { is_selection_sent: false });
     let is_held = report.stage == CommandStage::Reported(OutcomeKind::Held);
+    let is_decision_uncertain = matches!(status.obstacles.first(), Some(Obstacle::DecisionUncertain(_)));
+    if !is_held && ((is_excluded && progress.is_decision_late) || is_decision_uncertain) {
+        return Some(AlertKind::CancellationAtRisk);
+    }
     if !is_held && (is_excluded || (is_unselected && deadline < now)) {
         return None;
     }

@@ -19,6 +19,11 @@ pub struct Explanation {
     pub expected_at: Option<MissionTime>,
     /// Whether the command may have taken effect, and its target has not signed that it has.
     pub is_run_unknown: bool,
+    /// Whether it is expected to run, because the replacement or selection that would end it takes effect too late.
+    pub is_decision_late: bool,
+    /// Of an open replacement or selection: when another command of its group starts without it.
+    #[serde(rename = "decision_deadline_ms")]
+    pub decision_deadline: Option<MissionTime>,
     /// The decisive one comes first.
     pub obstacles: Vec<ObstacleText>,
     pub forecast_state: ForecastState,
@@ -76,6 +81,9 @@ impl Client {
             awaited: status.awaited,
             expected_at: expectation.map(|(_, time)| time),
             is_run_unknown: status.is_run_unknown,
+            is_decision_late: explainer.is_decision_late(),
+            decision_deadline: Some(report.find_effective_deadline())
+                .filter(|time| !status.is_terminal && *time < report.command.order.get_start_deadline()),
             obstacles,
             forecast_state: match progress.forecast {
                 Some(_) if status.allows_forecast() => ForecastState::Available,
@@ -214,7 +222,7 @@ impl Explainer<'_> {
     }
 
     fn describe_approval(&self) -> String {
-        let deadline = self.format_time(self.report.command.order.get_start_deadline());
+        let deadline = self.format_time(self.report.find_effective_deadline());
         let had_approval = self.report.was_approved() || self.status.obstacles.contains(&Obstacle::ApprovalOrphaned);
         let article = if had_approval { "a new" } else { "an" };
         let mut text = format!("It needs {article} approval, and cannot start after {deadline}.");
@@ -282,6 +290,11 @@ impl Explainer<'_> {
         }
     }
 
+    /// `progress` may be older than `status`.
+    fn is_decision_late(&self) -> bool {
+        self.progress.is_decision_late && matches!(self.status.obstacles[..], [Obstacle::DecisionPending(_)])
+    }
+
     fn list_warnings(&self) -> Vec<String> {
         let report = self.report;
         let mut warnings = Vec::new();
@@ -298,7 +311,7 @@ impl Explainer<'_> {
                 );
             }
         }
-        if self.progress.is_decision_late && !self.status.is_terminal {
+        if self.is_decision_late() {
             let start = self.format_time(report.command.order.get_start_time());
             warnings.push(format!(
                 "WARNING: the replacement or selection is expected to take effect too late, so this command runs at \

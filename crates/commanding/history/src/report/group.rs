@@ -173,6 +173,13 @@ impl CommandReport {
         self.group.clone().unwrap_or_else(single).find_decision_deadline(draft)
     }
 
+    /// Returns its last start time. For a replacement or a selection, that is at most when the command that it ends starts.
+    pub fn find_effective_deadline(&self) -> MissionTime {
+        let order = &self.command.order;
+        let decision_deadline = self.group.as_ref().and_then(|group| group.find_decision_deadline(order));
+        decision_deadline.map_or(order.get_start_deadline(), |time| time.min(order.get_start_deadline()))
+    }
+
     /// Lists the other commands of its group.
     pub fn list_other_members(&self) -> impl Iterator<Item = &GroupOrder> {
         self.group.iter().flat_map(CommandGroup::list_members).filter(|member| member.get_id() != self.id)

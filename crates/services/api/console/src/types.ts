@@ -189,6 +189,9 @@ export interface Command extends CommandRequest {
   explanation: {
     awaited: string | null;
     is_run_unknown: boolean;
+    is_decision_late: boolean;
+    decision_deadline_ms: number | null;
+    warnings: string[];
     obstacles: { kind: string; text: string }[];
     forecast_state: "available" | "none" | "unknown";
     text: string;

@@ -11,7 +11,7 @@ import { CommandLink, formatObstacle } from "./labels";
 const MAX_LINK_COUNT = 8;
 
 const HEADINGS: Record<CommandAlert["kind"], string> = {
-  "cancellation-at-risk": "The cancellation may arrive too late",
+  "cancellation-at-risk": "A replacement, selection or cancellation may arrive too late",
   "cancellation-requested": "A cancellation awaits its second signature",
   held: "Held until confirmed",
   "at-risk": "At risk of starting late or never",
@@ -30,7 +30,7 @@ export function CommandAlerts(): VNode {
         {commands.slice(0, MAX_LINK_COUNT).map(({ id, satellite, obstacle, on_time_probability: probability }) => (
           <span key={id}>
             <CommandLink id={id} /> (satellite <NodeLabel node={satellite} />
-            {obstacle && `, ${formatObstacle(obstacle)}`}
+            {obstacle && obstacle !== "decision-pending" && `, ${formatObstacle(obstacle)}`}
             {kind === "at-risk" && probability !== null && `, ${formatProbability(probability)} on time`}){" "}
           </span>
         ))}

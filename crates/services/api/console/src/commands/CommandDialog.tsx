@@ -25,6 +25,7 @@ import {
   formatSigners,
   Stage,
   UnreadCentersAlert,
+  WarningAlerts,
 } from "./labels";
 import { OrderView, useVerifiedOrder } from "./OrderView";
 import { AttachmentList, ConflictTable } from "./ReviewNotes";
@@ -87,6 +88,7 @@ function CommandPanel({ id }: { id: string }): VNode {
             <Stage command={command} /> <span class="hint">{command.explanation.text}</span>
           </p>
           <CancellationAlert command={command} />
+          <WarningAlerts command={command} />
           <UnreadCentersAlert centers={command.unread_centers} />
           {command.claimed_location && (
             <Alert>

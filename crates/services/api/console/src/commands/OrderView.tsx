@@ -5,9 +5,9 @@ import { skipToken, useQuery, type UseQueryResult } from "@tanstack/preact-query
 import type { ComponentChildren, VNode } from "preact";
 import { NodeLabel } from "../fleet/names";
 import { decodeHex } from "../hex";
-import { usePrincipalName } from "../session";
+import { usePolledQuery, usePrincipalName } from "../session";
 import { DEFAULT_TOLERANCE_MS, verifyOrder, type Order } from "../signing/order";
-import type { Command } from "../types";
+import type { Command, CommandDetail } from "../types";
 import { Fields } from "../ui/elements";
 import { escapeText, formatCount } from "../ui/format";
 import { Time } from "../ui/Time";
@@ -106,6 +106,7 @@ export function describeAction(
             <strong>select</strong> {action.choice === null ? "none" : <CommandLink id={action.choice} />}
           </>
         ),
+        Selected: action.choice !== null && <SelectedCommand id={action.choice} />,
       };
     default:
       return {
@@ -117,6 +118,15 @@ export function describeAction(
         Boot: action.kind === "confirm" && <code>{action.boot}</code>,
       };
   }
+}
+
+/** A selection names its command only by identifier, which this order is verified against. */
+function SelectedCommand({ id }: { id: string }): VNode {
+  const { data: command } = usePolledQuery<CommandDetail>(`commands/${id}`);
+  const { data: order, error } = useVerifiedOrder(id, command?.order_hex);
+  if (!order) return <>{error?.message ?? "not read yet"}</>;
+  const startMs = order.executeAtMs ?? order.notBeforeMs;
+  return <Fields values={{ ...describeAction(order, command), "Starts from": <Time timeMs={startMs} /> }} />;
 }
 
 export function OrderView({ order, command }: { order: Order; command?: Command }): VNode {

@@ -73,7 +73,7 @@ export function Stage({ command }: { command: Command | CommandRequest }): VNode
         .filter(({ kind }) => kind in OBSTACLE_MARKS)
         .map(({ kind, text }) => (
           <strong key={kind} class="request bad" title={text}>
-            {formatObstacle(kind)}
+            {kind === "decision-pending" && explanation.is_decision_late ? "will run" : formatObstacle(kind)}
           </strong>
         ))}
       {explanation?.is_run_unknown && <strong class="request pending">may have run</strong>}
@@ -93,6 +93,25 @@ export function CancellationAlert({ command }: { command: Command }): VNode | nu
         ? "holds only if it arrives before the command starts."
         : "has no effect until a second person approves it."}
     </Alert>
+  );
+}
+
+/** Shows the warnings of `command`, and by when a replacement or selection must take effect. */
+export function WarningAlerts({ command: { explanation, forecast } }: { command: Command }): VNode {
+  return (
+    <>
+      {explanation.warnings.map((text) => (
+        <Alert key={text}>{text}</Alert>
+      ))}
+      {explanation.decision_deadline_ms !== null && (
+        <Alert>
+          It must be on board and ready by <Time timeMs={explanation.decision_deadline_ms} />, or its group goes on
+          without it.{" "}
+          {forecast?.warning &&
+            `That is ${formatProbability(forecast.on_time_probability)} likely, so the old command may run.`}
+        </Alert>
+      )}
+    </>
   );
 }
 
@@ -154,6 +173,7 @@ export function Forecast({
   if (event === "root_final" && command.is_authorized && command.status === "root-final") return <>reached</>;
   if (event === "root_final" && command.class === "routine") return <>not needed</>;
   if (event === "uplinked" && command.stage === "accepted") return <>reached</>;
+  if (event === "executed" && command.explanation.is_decision_late) return <Status severity="bad" text="will run" />;
   if (!command.forecast) return <>{command.explanation.forecast_state}</>;
   const timeMs = command.forecast[event].expected_ms;
   const { awaited, warning, on_time_probability } = command.forecast;

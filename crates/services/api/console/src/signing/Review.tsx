@@ -4,7 +4,7 @@ import { useMutation, useQueryClient } from "@tanstack/preact-query";
 import type { VNode } from "preact";
 import { useContext, useEffect, useRef, useState } from "preact/hooks";
 import { hasErrorCode } from "../api";
-import { CancellationAlert } from "../commands/labels";
+import { CancellationAlert, WarningAlerts } from "../commands/labels";
 import { OrderView } from "../commands/OrderView";
 import { useCentersInMaintenance } from "../fleet/maintenance";
 import { useNodeFormatter } from "../fleet/names";
@@ -91,6 +91,11 @@ export function Review({ operation, draft, isCurrent, preferredCenter, onEnd }: 
       {operation.commands.map((command) => (
         <CancellationAlert key={command.id} command={command} />
       ))}
+      {operation.commands
+        .filter((command) => command.group)
+        .map((command) => (
+          <WarningAlerts key={command.id} command={command} />
+        ))}
       {!isCurrent && !isPending && <Alert>The command's state has changed. Go back and check its stage.</Alert>}
       {error && <Alert>{describeFailure(error)}</Alert>}
       {!signer && (
