@@ -22,6 +22,10 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_HANDSHAKE_FRAME_BYTES: usize = 4096;
 const LISTEN_BACKLOG: u32 = 4096;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(30);
+/// Only the dialer can replace a connection, so it probes sooner. A host that has restarted answers with a reset.
+const DIALER_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
+/// The dialer gives up after this long without an acknowledgement, instead of retransmitting at ever longer intervals.
+const DIALER_SILENCE_TIMEOUT_MS: u32 = 30_000;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
 
 /// The message types that a connection carries. One key may use several: a gateway is also a ledger client.
@@ -140,7 +144,7 @@ impl Endpoint {
         service: Service,
     ) -> Result<Connection, NetError> {
         limit_handshake(async {
-            let socket = prepare_socket(TcpStream::connect(address).await?)?;
+            let socket = prepare_socket(dial_socket(address).await?)?;
             let server_name = preferred_key.and_then(|key| tls::format_server_name(&key).try_into().ok());
             let server_name = server_name.unwrap_or(ServerName::from(address.ip()));
             let (peer_key, mut reader, mut writer) =
@@ -162,7 +166,7 @@ impl Endpoint {
         authorize_peer: impl FnOnce(&PeerKey, Service) -> Result<Role, String>,
     ) -> Result<(Connection, Role), NetError> {
         limit_handshake(async {
-            enable_keepalive(&socket)?;
+            enable_keepalive(&socket, KEEPALIVE_INTERVAL)?;
             let socket = prepare_socket(socket)?;
             let (peer_key, mut reader, mut writer) = split_stream(self.acceptor.accept(socket).await?.into())?;
             let admission = self.parse_hello(&reader.read_frame().await?).and_then(|service| {
@@ -263,10 +267,17 @@ pub fn raise_connection_limit(max_count: usize) -> usize {
     getrlimit(Resource::Nofile).current.map_or(max_count, |file_count| max_count.min(file_count as usize / 2))
 }
 
-/// Ends the idle connection of a machine that is gone, which would otherwise count against its key for good.
-fn enable_keepalive(socket: &TcpStream) -> std::io::Result<()> {
-    sockopt::set_tcp_keepidle(socket, KEEPALIVE_INTERVAL)?;
-    sockopt::set_tcp_keepintvl(socket, KEEPALIVE_INTERVAL)?;
+async fn dial_socket(address: SocketAddr) -> std::io::Result<TcpStream> {
+    let socket = TcpStream::connect(address).await?;
+    enable_keepalive(&socket, DIALER_KEEPALIVE_INTERVAL)?;
+    sockopt::set_tcp_user_timeout(&socket, DIALER_SILENCE_TIMEOUT_MS)?;
+    Ok(socket)
+}
+
+/// Ends the idle connection of a machine that is gone. It would count against its key for good, or never be dialed again.
+fn enable_keepalive(socket: &TcpStream, interval: Duration) -> std::io::Result<()> {
+    sockopt::set_tcp_keepidle(socket, interval)?;
+    sockopt::set_tcp_keepintvl(socket, interval)?;
     Ok(sockopt::set_socket_keepalive(socket, true)?)
 }
 
@@ -299,6 +310,15 @@ mod tests {
         };
         let (accepted, dialed) = tokio::join!(accept_dialer, dialer.connect_peer(&peer, Service::Ledger));
         assert!(accepted.err().unwrap().to_string().contains("BadSignature") && dialed.is_err());
+    }
+
+    #[tokio::test]
+    async fn probe_a_silent_peer_on_a_dialed_socket() {
+        let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+        let socket = dial_socket(listener.local_addr().unwrap()).await.unwrap();
+        assert!(sockopt::socket_keepalive(&socket).unwrap());
+        assert_eq!(sockopt::tcp_keepidle(&socket).unwrap(), DIALER_KEEPALIVE_INTERVAL);
+        assert_eq!(sockopt::tcp_user_timeout(&socket).unwrap(), DIALER_SILENCE_TIMEOUT_MS);
     }
 
     #[test]
