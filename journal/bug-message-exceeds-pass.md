@@ -6,7 +6,8 @@
 
 **Fix.** From format 5 on, a pass sends any root message above 16 KiB as a list of hashes and the parts that it names. The parts wait in the store of the head's chunks, so the transfer resumes in any pass, from any peer.
 The receiver answers the list with what it lacks. Commands take their turn between parts, and the pass limit now also ends such a message.
+In an earlier format, `governance submit` refuses an operation that no planned pass carries to a quorum.
 
 **Cost.** 16 bytes per 4 KiB. The parts are in memory, so a restart or a jump to a newer head drops them.
 
-**Test.** `finalize_an_operation_that_exceeds_every_pass`.
+**Test.** `finalize_an_operation_that_exceeds_every_pass`, and `refuse_an_operation_that_no_pass_carries_to_a_quorum`.

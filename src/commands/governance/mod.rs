@@ -6,6 +6,7 @@ mod hazard_file;
 mod key_replacement;
 mod limits;
 mod open_commands;
+mod operation_size;
 mod preconditions;
 mod prediction;
 mod quorum;

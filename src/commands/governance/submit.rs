@@ -229,6 +229,7 @@ async fn check_operation(
     let unchecked_state = operation.compute_next_state(&*context.scheme, before).unwrap_or_else(|_| after.clone());
     preconditions::check_transition(operation, before, &unchecked_state)?;
     head.check_growth(before, after)?;
+    super::operation_size::check_operation_size(session, governance, &head.state.registry).await?;
     preconditions::check_unread_logs(operation, unread_logs, before, after)?;
     preconditions::check_satellite_numbers(session, operation, &before.registry, &after.registry)?;
     rekeying::check_pending_rekeyings(context, operation, operations.values().flatten(), &head.state.registry)?;
