@@ -24,4 +24,8 @@ during the two sweeps of the handover. Either halts the root only if more than a
 | Admit without a wait | More committee changes, and a delayed signature still counts |
 | Admit only as many as leave the old voters a quorum | A large launch needs many committee changes, and dead voters accumulate over them |
 
-**Test.** `keep_finalizing_after_candidates_fail_before_their_admission` in `crates/space/root`.
+**Second look at the limit.** Candidates that fail just before the handover look like voters that fail just after it, so no admission rule can keep the root running when they are over a third.
+Leaving the old voters a quorum in each step does not help: 4 voters admit 1, those 5 admit 2 more, and the 4 are then no quorum of 7. A height in the readiness bounds its age only in blocks, and a quiet root has few.
+A voter could refuse an old hour by its own clock, but the next view's first block extends a refused block, and an honest admission would be refused after an outage of the quorum.
+
+**Tests.** `keep_finalizing_after_candidates_fail_before_their_admission` in `crates/space/root`. Expected to fail: `keep_finalizing_after_candidates_fail_during_their_admission`.

@@ -118,8 +118,7 @@ impl GateClock {
         let stepped_ms = self.compute_boot_time_ms(self.reading);
         if peer.is_center() && (is_fresh || !self.has_recorded_step_back) {
             let has_live_gateway = is_fresh || self.reports.iter().any(|(id, other)| id.is_center() && other.is_fresh);
-            self.has_recorded_step_back = self.has_followed_step
-                && !has_live_gateway
+            self.has_recorded_step_back = !has_live_gateway
                 && stepped_ms < self.boot_time_ms
                 && self.is_within_margin(report.boot_time_ms, stepped_ms);
         }

@@ -3,7 +3,7 @@
 use crate::{forge::*, network::*};
 use orbital_protocol::*;
 use orbital_root::*;
-use std::{cell::RefCell, collections::BTreeSet, ops::RangeInclusive, rc::Rc};
+use std::{cell::RefCell, collections::BTreeSet, ops::RangeInclusive, rc::Rc, sync::Arc};
 
 /// Starts the fleet of genesis on a plan for `satellite_count` satellites.
 fn start_network(spec: &FleetSpec, satellite_count: u16) -> Network {
@@ -91,6 +91,40 @@ fn keep_finalizing_after_candidates_fail_before_their_admission() {
     network.start_nodes(&[NodeId(6)]);
     network.wait_until(96, |network| network.get_replica(6).is_voting());
     assert_eq!(Vec::from_iter(get_committee(&network).list_non_voters()), [5, 7, 8].map(NodeId));
+}
+
+#[test]
+fn accept_the_readiness_of_a_candidate_whose_clock_is_up_to_four_hours_ahead() {
+    let mut network = start_network(&create_spec(4, 2, LockRule::Unlock), 5);
+    submit_launch(&mut network, 5..=5);
+    network.wait_until(48, |network| get_committee(network).epoch == 1);
+    for (lead_hours, expected) in [(4, true), (6, false)] {
+        let mut gateway = network.get_replica(PEER.0).clone();
+        let hour = (network.now.0 / crate::HOUR_MS) as u32 + lead_hours;
+        let readiness = Readiness { committee_epoch: 1, subject: ReadinessSubject::Admission { hour } };
+        let signatures = network.forge.sign_as_satellites(&readiness, &[5]).into_iter().collect();
+        let message = Message::Readiness(ReadinessBatch { readiness, signatures });
+        gateway.handle_message(network.now, NodeId(5), message.clone());
+        gateway.open_session(network.now, NodeId(9), SessionKind::Pass);
+        gateway.handle_message(network.now, NodeId(9), Message::Summary(Arc::default()));
+        let mut messages = std::iter::from_fn(|| gateway.poll_message(network.now, NodeId(9)));
+        assert_eq!(messages.any(|sent| sent == message), expected, "lead_hours {lead_hours}");
+    }
+}
+
+/// See `journal/bug-admission-of-dead-candidates.md`.
+#[test]
+#[should_panic(expected = "the root has halted")]
+fn keep_finalizing_after_candidates_fail_during_their_admission() {
+    let mut network = start_network(&create_spec(4, 2, LockRule::Unlock), 7);
+    network.start_nodes(&list_satellites(5..=7));
+    submit_launch(&mut network, 5..=7);
+    network.wait_until(96, |network| network.get_replica(PEER.0).get_tip().state.registry.committee.members.len() == 7);
+    network.stop_nodes(&list_satellites(5..=7));
+    network.run_for_hours(48);
+    let block_count = network.final_hashes.len();
+    network.run_for_hours(48);
+    assert!(network.final_hashes.len() > block_count, "the root has halted");
 }
 
 #[test]
