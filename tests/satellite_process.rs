@@ -397,6 +397,31 @@ fn repair_flipped_bits_and_run_nothing_from_corrupt_disk() {
 }
 
 #[test]
+fn refuse_to_start_from_a_fast_lock_and_change_no_record() {
+    let fixture = Fixture::new(0);
+    let mut config = fixture.read_config();
+    config.radio.listen = "127.0.0.1:0".parse().unwrap();
+    let modem = UdpSocket::bind("127.0.0.1:0").unwrap();
+    config.radio.modem = Some(modem.local_addr().unwrap());
+    let setup = orbital_relay::driver::read_setup(SATELLITE, &config.node, &config.plan).unwrap();
+    let mut replica = orbital_root::Replica::new(setup.create_replica_config(), Default::default(), MissionTime::ZERO);
+    let mut record = codec::encode(&orbital_root::StoredState::Restored(replica.take_durable_state().unwrap()));
+    // The tag of a record with a fast path, and its last vote, lock, last endorsed block, endorsements and releases.
+    record[0] = 3;
+    let lock = Some(BlockId { committee_epoch: 0, view: View::default(), height: 1, hash: Hash::default() });
+    record.extend(codec::encode(&(lock, lock, None::<BlockId>, 0u32, 0u32)));
+    let record: VoteRecord = (codec::decode(&record).unwrap(), Default::default(), Default::default());
+    let (mut records, _) = RecordDirectory::open(fixture.open_directory().unwrap()).unwrap();
+    records.queue_writes([orbital_relay::Write::with_version(orbital_relay::RecordName::Votes, 2, record)]);
+    records.flush_critical_records().unwrap();
+    let expected_files = fixture.disk.read_files();
+    let software = ExecutionLog::open(&config.node.log_directory).unwrap();
+    let result = SatelliteProcess::open(&config, fixture.open_directory().unwrap(), SatelliteNode::new, software);
+    assert!(result.err().unwrap().to_string().contains("run release a96668e5"));
+    assert!(fixture.disk.read_files() == expected_files);
+}
+
+#[test]
 fn refuse_second_process_and_second_provisioning() {
     let fixture = Fixture::new(0);
     let config = fixture.read_config();

@@ -74,6 +74,13 @@ impl StoredState {
     pub fn is_rejoining(&self) -> bool {
         matches!(self, Self::Restored(state) if state.chain.votes.is_rejoining)
     }
+
+    /// Returns whether release 10e8ad4 has stored a fast lock above the final head. A replica would have to rejoin.
+    pub fn has_fast_lock(&self) -> bool {
+        let Self::Restored(state) = self else { return false };
+        let head_position = state.chain.snapshot.head.header.get_position();
+        state.fast_path.lock.is_some_and(|lock| (lock.committee_epoch, lock.height) > head_position)
+    }
 }
 
 /// The disk format of [`StoredState`]. The order of the variants is part of it.

@@ -34,6 +34,11 @@ pub trait SatelliteMachine: RadioNode {
     /// satellite takes every step of its clock for elapsed time.
     fn handle_uptime(&mut self, _uptime_ms: u64) {}
 
+    /// See [`StoredState::has_fast_lock`]. Call it before the first poll, which overwrites that lock.
+    fn has_fast_lock(&self) -> bool {
+        false
+    }
+
     /// Passes the result of [`crate::FlightSoftware::list_past_executions`]. Call it before the first poll.
     fn set_past_executions(&mut self, _executions: Vec<(CommandId, MissionTime)>) {}
 
@@ -67,6 +72,8 @@ pub struct SatelliteNode {
     /// The gate decides nothing until a poll has returned this write.
     first_write: Option<GateWrite>,
     past_executions: BTreeMap<CommandId, MissionTime>,
+    /// The commands and centers of the acceptances that peers have returned, until the gate has seen them.
+    returned_acceptances: Vec<(CommandId, NodeId)>,
     /// The newest state of the replica, to write again with each state of the gate.
     votes: StoredState,
     writer: VoteRecordWriter,
@@ -121,6 +128,7 @@ impl SatelliteNode {
             gate,
             first_write: Some(first_write),
             past_executions: BTreeMap::new(),
+            returned_acceptances: Vec::new(),
             votes,
             writer,
             reporter,
@@ -154,10 +162,12 @@ impl SatelliteNode {
     fn adopt_returned_outcomes(&mut self) {
         while let Some(event) = self.relay.get_courier_mut().poll_event() {
             if let courier::Event::Report { report, peer: Some(_), is_key_replaced: false, .. } = event {
-                report
-                    .list_outcomes()
-                    .iter()
-                    .for_each(|outcome| self.gate.adopt_outcome(self.relay.get_root_state(), outcome));
+                for outcome in report.list_outcomes().iter() {
+                    self.gate.adopt_outcome(self.relay.get_root_state(), outcome);
+                    if outcome.kind == OutcomeKind::Accepted && outcome.satellite == self.relay.get_setup().node {
+                        self.returned_acceptances.push((outcome.command, outcome.center));
+                    }
+                }
             }
         }
     }
@@ -183,7 +193,12 @@ impl SatelliteNode {
         if std::mem::take(&mut self.has_refused_bundle) || has_new_inputs {
             self.admit_bundles(revision);
         }
-        provide_gate_inputs(&self.relay, revision, &self.past_executions, |inputs| self.gate.poll_request(inputs))
+        provide_gate_inputs(&self.relay, revision, &self.past_executions, |inputs| {
+            for (command, center) in self.returned_acceptances.drain(..) {
+                self.gate.report_past_execution(inputs, command, center);
+            }
+            self.gate.poll_request(inputs)
+        })
     }
 
     /// A command stays in the courier while the gate or the outcome chain has no capacity for it.
@@ -267,6 +282,10 @@ impl RadioNode for SatelliteNode {
 impl SatelliteMachine for SatelliteNode {
     fn handle_uptime(&mut self, uptime_ms: u64) {
         self.uptime_ms = Some(uptime_ms);
+    }
+
+    fn has_fast_lock(&self) -> bool {
+        self.votes.has_fast_lock()
     }
 
     fn set_past_executions(&mut self, executions: Vec<(CommandId, MissionTime)>) {

@@ -70,6 +70,12 @@ impl<Node: SatelliteMachine, Software: FlightSoftware> SatelliteProcess<Node, So
         }
         let uptime = UptimeClock::start(host.clock);
         let mut node = create_node(uptime.get_start_time(), setup, records);
+        // Every satellite of a stopped fleet can have one, and the root halts if they all rejoin.
+        ensure!(
+            !node.has_fast_lock(),
+            "{} has a fast lock of release 10e8ad4 above its final head; the data is unchanged, so run release a96668e5 on it until the root has a new final block",
+            config.node.data_directory.display()
+        );
         // Refusing to start would leave the satellite uncommandable. Without its votes it rejoins, as after a lost disk.
         host.records.open_successors(node.list_unreadable_records())?;
         node.set_past_executions(flight_software.list_past_executions());

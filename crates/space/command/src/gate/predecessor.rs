@@ -25,6 +25,13 @@ impl GroundPasses {
 }
 
 impl Gate {
+    /// Reports the run of a command that a lost disk had accepted, if the flight software remembers it. No peer delivers the
+    /// command again once its window has ended.
+    pub fn report_past_execution(&mut self, inputs: &GateInputs, command: CommandId, center: NodeId) {
+        let outcome = self.restore_past_execution(inputs, command, center);
+        self.new_outcomes.extend(outcome);
+    }
+
     /// Returns `None` if the pending `order` has no predecessor or that has been executed or forwarded.
     pub(super) fn check_predecessor(&self, order: &CommandOrder) -> Option<Decision> {
         match self.state.get_stage(&order.predecessor?) {
