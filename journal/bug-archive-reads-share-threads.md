@@ -6,7 +6,7 @@ That collapse is the likely cause of the failed run of the workload `archived-lo
 **Cause.** Archive reads, local reads and transfers shared one queue of 16 threads, which refused nothing. A client asked one more validator every 50 ms, so a queue of 300 ms multiplied its own load by seven.
 
 **Fix.** Clients and peers each have threads for the disk and threads for the archive. A read first runs with the archive denied, and only if it needs that, again on an archive thread. One that gets no such
-thread within 40 ms is refused as `Overloaded`. A client repeats at most a tenth of its reads early, and the others only after twice their usual latency. It backs off for 250 ms to 2 s from an overloaded validator.
+thread within 40 ms is refused as `Overloaded`. A client repeats at most a tenth of its reads early, and the others only after twice their usual latency. After `Overloaded` it moves its one attempt to the next validator, with a delay that doubles up to 1 s.
 
 **Rejected.** Classifying requests by their index: a proof, a range or a lookup by sequence number can need other pages than that of its index. An adaptive delay alone: a client would never leave one slow validator.
 

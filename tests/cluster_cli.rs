@@ -161,6 +161,19 @@ fn refuse_a_genesis_that_format_3_cannot_carry() {
 }
 
 #[test]
+fn require_a_second_copy_without_a_wan_and_share_the_scrub_rate_of_a_host() {
+    use orbital_config::{ConfigFile, ValidatorConfig};
+    let workspace = Workspace::new();
+    let init =
+        "cluster init --satellite-count 4 --center-count 2 --plan-days 2 --no-wan --hosts 192.0.2.1 --first-port 7000";
+    let error = workspace.run_orbital(init).unwrap_err();
+    assert!(error.contains("--no-archive"), "{error}");
+    workspace.run_orbital(&format!("{init} --no-archive")).unwrap();
+    let config = ValidatorConfig::read_file(&workspace.0.path().join("cluster/validator-1002-1/node.toml")).unwrap();
+    assert_eq!(config.scrub_bytes_per_s.get(), 2 << 20);
+}
+
+#[test]
 fn set_up_an_archive_group_for_each_center() {
     use orbital_config::{ConfigFile, ValidatorConfig};
     let workspace = Workspace::new();

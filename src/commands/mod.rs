@@ -55,6 +55,7 @@ mod client_session;
 mod entry_text;
 mod history_file;
 mod input;
+mod longer_archives;
 mod names;
 mod order_text;
 mod output_queue;

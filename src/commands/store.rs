@@ -4,6 +4,7 @@ use super::absent_epoch::AbsentEpochArguments;
 use super::archived_branches::visit_branches;
 use super::backup_location::{BackupLocation, record_location};
 use super::center_copy::CenterCopy;
+use super::longer_archives::check_longer_archives;
 use anyhow::{Context, bail, ensure};
 use orbital_audit::{Cause, LogCopy, LogReport};
 use orbital_config::{ArchiveConfig, ConfigFile, ValidatorConfig};
@@ -471,6 +472,8 @@ fn restore_logs(
     let mut has_branches = false;
     let verifier = create_verifier(&genesis);
     verifier.verify_snapshot(&head)?;
+    check_longer_archives(config, &verifier, &reports, allows_lost_entries)
+        .inspect_err(|_| drop(fs::remove_dir_all(&staging_directory)))?;
     for report in &reports {
         let mut receipts = Vec::new();
         if let Some(source @ LogCopy::Archive { archive, .. }) = copy.logs.get(&report.log.epoch) {

@@ -4,7 +4,7 @@ use super::archives::{create_named_location, run_store};
 use super::{audit::*, center::*, gateway::TestGateway, maintenance::*};
 use orbital_config::{ArchiveConfig, ConfigFile, ValidatorConfig};
 use orbital_protocol::*;
-use orbital_storage::archive::ObjectStore;
+use orbital_storage::archive::{LogArchive, ObjectStore};
 use orbital_storage::object_stores::open_object_store;
 use orbital_storage::{Directory, EntryLog, LogOptions};
 use std::{path::Path, process::Command, sync::Arc};
@@ -164,4 +164,31 @@ async fn restore_from_a_moved_group_of_which_one_archive_hangs() {
     run_store(&group.center, 4, "restore", moved_paths[3].to_str().unwrap()).unwrap();
     let report = audit_source(&group.center, &[&get_data_path(&group.center, 4)]).unwrap();
     assert_eq!(report["root_final_count"], group.size);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restore_no_destroyed_epoch_from_an_archive_that_lags_behind_its_group() {
+    let mut group = ArchivedGroup::start(TestCenter::create());
+    for (sequence, numbers) in [(0, 1..=7), (1, 2..=7)] {
+        let signed = group.center.sign_submission(LOG, CLIENTS[0], sequence, 1, 0);
+        assert_eq!(group.center.connect_client(CLIENTS[0], 2).await.submit_signed(&signed).await, Ok(sequence));
+        group.gateway.finalize_anchors(&mut group.center, LOG, |state| state.get_size() > sequence).await;
+        for number in numbers {
+            let read_anchor = || LogArchive::new(group.open_archive(number), 0).read_head().unwrap()?.get_anchor();
+            wait_until("the anchor is archived", async || read_anchor().is_some_and(|tree| tree.size > sequence)).await;
+        }
+        group.center.kill_process(1);
+    }
+    for destroyed_epochs in [vec![], vec![0]] {
+        let is_destroyed = !destroyed_epochs.is_empty();
+        let update_config = |config: &mut ValidatorConfig| {
+            config.archive_group = group.locations.iter().map(Into::into).collect();
+            config.destroyed_epochs = destroyed_epochs;
+        };
+        ValidatorConfig::update_file(&group.center.cluster.get_config_path(get_process_id(1)), update_config).unwrap();
+        group.center.cluster.wipe_data(get_process_id(1)).unwrap();
+        let result = run_store(&group.center, 1, "restore", &group.locations[0]);
+        assert_eq!(result.is_err_and(|error| error.contains("has 2 final entries")), is_destroyed);
+    }
+    run_store(&group.center, 1, "restore", &group.locations[1]).unwrap();
 }

@@ -82,6 +82,9 @@ pub struct InitArguments {
     /// center's number. Without it, the validators' disks keep every entry.
     #[arg(long, value_name = "LOCATION")]
     archive: Option<String>,
+    /// Accept that, with --no-wan, the loss of a center loses its entries unless you run `orbital store backup`.
+    #[arg(long, requires = "no_wan", conflicts_with = "archive")]
+    no_archive: bool,
     /// Derive every key from this text, for reproducible tests. Anyone who knows it has every key.
     #[arg(long, value_name = "TEXT")]
     insecure_key_seed: Option<String>,
@@ -103,6 +106,14 @@ fn parse_principal(text: &str) -> Result<(String, Vec<Role>), String> {
 
 pub fn initialize_cluster(directory: &Path, arguments: InitArguments) -> anyhow::Result<()> {
     let InitArguments { satellite_count, center_count, speed, no_wan, .. } = arguments;
+    let addresses = &arguments.addresses;
+    let mut hosts = addresses.hosts.iter().chain(addresses.placement.iter().map(|(_, host)| host));
+    let is_deployment = hosts.any(|host| !host.is_loopback()) || arguments.public_keys.is_some();
+    anyhow::ensure!(
+        !(is_deployment && no_wan) || arguments.archive.is_some() || arguments.no_archive,
+        "with --no-wan no other center copies a log, so a destroyed center loses its root-final entries; pass --archive, \
+         or --no-archive if backups cover that"
+    );
     let mut clock = ClockConfig::start_after(Duration::ZERO, speed);
     let mission_start_unix_ms = arguments.mission_start.map(|start| u64::try_from(start.as_millisecond()));
     let mission_start_unix_ms = mission_start_unix_ms.transpose().context("--mission-start is before 1970")?;

@@ -13,15 +13,13 @@ use futures::stream::{FuturesUnordered, pending};
 use orbital_protocol::Ed25519PublicKey;
 use orbital_protocol::ledger::Refusal;
 use orbital_protocol::{Hashed, LogId, NodeId, ValidatorSet};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(5);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
-/// The bounds of the delay after [`Refusal::Overloaded`]. The other validators are asked meanwhile.
-const MIN_OVERLOAD_DELAY: Duration = Duration::from_millis(250);
-const MAX_OVERLOAD_DELAY: Duration = Duration::from_secs(2);
+const MAX_OVERLOAD_DELAY: Duration = Duration::from_secs(1);
 
 /// Whom to ask, and how many answers are needed.
 #[derive(Clone, Copy)]
@@ -214,19 +212,22 @@ impl Client {
         let first_index = self.get_preferred_validator(center);
         let mut indexes = Vec::from_iter((0..slots.len()).map(|offset| (first_index + offset) % slots.len()));
         indexes.sort_by_cached_key(|index| self.get_session().is_slow(center, *index));
-        let mut remaining_indexes = indexes.into_iter();
+        let mut remaining_indexes = VecDeque::from(indexes);
         // An unknown center may be known after the first connection has brought a newer head.
         let initial_count =
             self.list_voters(center, query.log).first().map_or(1, |voters| query.agreement.get_answer_count(voters));
         let initial_count = if query.is_broadcast { slots.len() } else { initial_count };
-        let mut attempts: FuturesUnordered<_> =
-            remaining_indexes.by_ref().take(initial_count).map(|index| run_attempt(index, Duration::ZERO)).collect();
+        let mut attempts: FuturesUnordered<_> = remaining_indexes
+            .drain(..initial_count.min(slots.len()))
+            .map(|index| run_attempt(index, Duration::ZERO))
+            .collect();
         let mut tally = Tally { answers: BTreeMap::new(), failures: BTreeMap::new() };
         let mut attempted_at = self.get_time();
         loop {
             let hedge_delay =
-                if remaining_indexes.len() > 0 { timeouts.failover + query.server_wait } else { Duration::MAX };
+                if !remaining_indexes.is_empty() { timeouts.failover + query.server_wait } else { Duration::MAX };
             let timeout = deadline.saturating_sub(self.get_time()).min(hedge_delay);
+            let waited_since = self.get_time();
             let finished = self.limit_time(timeout, attempts.by_ref().chain(pending()).next()).await.flatten();
             let mut adds_validator = true;
             match finished {
@@ -242,16 +243,21 @@ impl Client {
                 Some((_, _, Err((_, error @ ClientError::ConflictingHeads { .. })))) => return Err(error),
                 Some((index, delay, Err(failure))) => {
                     self.get_session().record_failure(&slots[index].address, &failure.1);
-                    let delay = match failure.1 {
-                        ClientError::Refused(Refusal::Overloaded) => {
-                            (delay * 2).clamp(MIN_OVERLOAD_DELAY, MAX_OVERLOAD_DELAY)
-                        }
-                        _ => (delay * 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY),
-                    };
+                    let is_overloaded = matches!(failure.1, ClientError::Refused(Refusal::Overloaded));
                     tally.failures.insert(index, failure);
-                    let delay = delay.max(query.server_wait * slots.len() as u32);
-                    attempts.push(run_attempt(index, delay));
+                    let delay = (delay * 2).max(MIN_RETRY_DELAY);
+                    // One attempt goes from validator to validator, so that refusals do not multiply the requests.
+                    if is_overloaded {
+                        remaining_indexes.push_back(index);
+                        let delay = delay.min(MAX_OVERLOAD_DELAY);
+                        attempts.extend(remaining_indexes.pop_front().map(|index| run_attempt(index, delay)));
+                        (adds_validator, attempted_at) = (false, self.get_time() + delay);
+                    } else {
+                        let delay = delay.min(MAX_RETRY_DELAY).max(query.server_wait * slots.len() as u32);
+                        attempts.push(run_attempt(index, delay));
+                    }
                 }
+                None if attempted_at > waited_since => adds_validator = false,
                 None if has_budget => {
                     let elapsed = self.get_time().saturating_sub(attempted_at);
                     adds_validator = self.0.hedge_budgets.lock().entry(center).or_default().acquire_hedge(elapsed);
@@ -277,7 +283,7 @@ impl Client {
             }
             if adds_validator {
                 attempted_at = self.get_time();
-                attempts.extend(remaining_indexes.next().map(|index| run_attempt(index, Duration::ZERO)));
+                attempts.extend(remaining_indexes.pop_front().map(|index| run_attempt(index, Duration::ZERO)));
             }
         }
     }

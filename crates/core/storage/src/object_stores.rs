@@ -126,11 +126,13 @@ pub fn open_log_archive(objects: Arc<dyn ObjectStore>, epoch: u32) -> LogArchive
 
 /// Like [`open_log_archive`]. `locations`, if there are any, are the current ones of the archive's group, in their order.
 pub fn open_log_archive_in_group(objects: Arc<dyn ObjectStore>, epoch: u32, locations: Vec<String>) -> LogArchive {
-    let open_member = |location: &str| -> io::Result<Arc<dyn ObjectStore>> {
-        let objects = open_group_member(location, RetryPolicy::Brief).map_err(io::Error::other)?;
-        Ok(Arc::new(GroupMember { objects }))
-    };
-    LogArchive::new(objects, epoch).with_stored_group(open_member, locations)
+    LogArchive::new(objects, epoch).with_stored_group(open_optional_archive, locations)
+}
+
+/// Opens an archive for the reads of a tool that can do without it. They fail if it does not answer.
+pub fn open_optional_archive(location: &str) -> io::Result<Arc<dyn ObjectStore>> {
+    let objects = open_group_member(location, RetryPolicy::Brief).map_err(io::Error::other)?;
+    Ok(Arc::new(GroupMember { objects }))
 }
 
 /// Performs no I/O. Each request fails while the directory `location` does not exist.

@@ -12,7 +12,11 @@ use orbital_config::{
 use orbital_protocol::FleetFormat;
 use orbital_satellite::migration::{get_stand_in_path, read_satellite_config};
 use std::fs;
+use std::net::{IpAddr, SocketAddr};
+use std::num::NonZeroU64;
 use std::path::Path;
+
+const MAX_FULL_RATE_SCRUBBER_COUNT: u64 = 7;
 
 pub(crate) struct ProcessWriter<'a> {
     pub cluster: &'a Cluster,
@@ -23,6 +27,17 @@ pub(crate) struct ProcessWriter<'a> {
 }
 
 impl ProcessWriter<'_> {
+    /// The validators of one host usually share a disk, whose syncs many scrubbers would delay by seconds.
+    fn compute_scrub_rate(&self, host: IpAddr) -> NonZeroU64 {
+        let is_on_host = |(id, address): &(&ProcessId, &SocketAddr)| {
+            matches!(id, ProcessId::Validator { .. }) && address.ip() == host
+        };
+        let validator_count = self.cluster.manifest.processes.iter().filter(is_on_host).count() as u64;
+        let total_rate = ValidatorConfig::get_default_scrub_rate().get() * MAX_FULL_RATE_SCRUBBER_COUNT;
+        NonZeroU64::new(total_rate / validator_count.max(MAX_FULL_RATE_SCRUBBER_COUNT))
+            .expect("the rate exceeds the count")
+    }
+
     pub fn write_process(&self, id: ProcessId) -> Result<(), ClusterError> {
         let data_directory = self.cluster.get_data_directory(id);
         fs::create_dir_all(&data_directory).map_err(ClusterError::from_io("create", &data_directory))?;
@@ -55,7 +70,7 @@ impl ProcessWriter<'_> {
             })?,
             ProcessId::Validator { center, number } => {
                 self.cluster.initialize_archive(id)?;
-                let scrub_bytes_per_s = ValidatorConfig::get_default_scrub_rate();
+                let scrub_bytes_per_s = self.compute_scrub_rate(listen.ip());
                 ValidatorConfig {
                     version,
                     center,

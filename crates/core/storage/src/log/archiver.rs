@@ -314,6 +314,9 @@ impl Archiver {
         // A branch that was detached needs its own bytes, which are in the same files as the common prefix.
         let fork_offsets =
             manifest.branches.iter().skip(1).map(|fork| fork.start_offsets[StreamKind::Records as usize]);
+        // A release on a full disk deletes the file before the manifest says so.
+        let has_file = branch.get_stream(StreamKind::Records).has_file(manifest.released_offset)?;
+        let retained_bytes = if has_file { retained_bytes } else { 0 };
         let limit = fork_offsets
             .fold(durable.position.get_length(StreamKind::Records).saturating_sub(retained_bytes), u64::min);
         let segment_end = manifest.released_offset + branch.format.segment_bytes;
@@ -331,7 +334,13 @@ impl Archiver {
                 Err(StorageError::DiskFull { .. }) => Ok(true),
                 result => result.map(|()| false),
             };
-            if is_disk_full(self.reader.pin_segment(manifest.released_offset / branch.format.segment_bytes))? {
+            // The verified copy replaces a local one that is damaged or deleted, and then supplies the pinned pages.
+            let lacks_pinned_pages =
+                match self.reader.pin_segment(manifest.released_offset / branch.format.segment_bytes) {
+                    Err(StorageError::Corrupt { .. }) => true,
+                    result => is_disk_full(result)?,
+                };
+            if lacks_pinned_pages {
                 branch.report_pinned_damage(manifest.released_offset);
             }
             let durable = &mut *shared.durable.lock();

@@ -184,10 +184,13 @@ impl PrefixFiller {
         let durable = &mut *self.shared.durable.lock();
         let branch = durable.active_branch.clone();
         self.shared.guard_write(|| {
-            for (kind, bytes) in StreamKind::ALL.into_iter().zip(&streams) {
-                branch.get_stream(kind).overwrite_bytes(start.get_length(kind), bytes)?;
+            // Another branch has its own copy of the page in which it starts.
+            for branch in durable.orphaned_branches.iter().map(|orphaned| &orphaned.reader.branch).chain([&branch]) {
+                for (kind, bytes) in StreamKind::ALL.into_iter().zip(&streams) {
+                    branch.get_stream(kind).overwrite_bytes(start.get_length(kind), bytes)?;
+                }
+                branch.sync_streams()?;
             }
-            branch.sync_streams()?;
             if is_last {
                 // That segment may have been released without the pages before the snapshot.
                 branch.remove_pinned_file(self.state.position.get_length(StreamKind::Records))?;

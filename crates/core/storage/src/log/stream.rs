@@ -285,6 +285,10 @@ impl Stream {
         files.values().try_for_each(|file| file.sync_data())
     }
 
+    pub fn has_file(&self, offset: u64) -> Result<bool, StorageError> {
+        Ok(self.find_file(&self.get_file_name(offset))?.is_some())
+    }
+
     /// Deletes the file of the newest released segment, if it still exists.
     pub fn remove_released_segment(&self) -> Result<(), StorageError> {
         let Some(offset) = self.layout.cold_prefix.get_released_offset().checked_sub(1) else { return Ok(()) };

@@ -493,7 +493,7 @@ fn find_damage_in_losing_branch() {
     loser.assert_matches(&log.get_orphaned_branches()[0].reader);
 }
 
-fn copy_branch(log: &mut EntryLog, loser: &Model, fork_index: u64) -> Result<(), StorageError> {
+pub fn copy_branch(log: &mut EntryLog, loser: &Model, fork_index: u64) -> Result<(), StorageError> {
     let mut copy = log.start_branch_copy(fork_index)?;
     let start_index = copy.get_frontier().get_end();
     let records = Vec::from_iter(loser.records.iter().filter(|record| record.first_index >= start_index).cloned());
@@ -570,4 +570,23 @@ fn restore_archived_branch_unless_it_is_damaged() {
     upload_branch();
     restored.restore_branch(&archive, archived).unwrap();
     loser.assert_matches(&restored.get_orphaned_branches()[0].reader);
+}
+
+#[test]
+fn release_a_segment_again_that_a_full_disk_has_deleted_before_its_manifest() {
+    let disk = FaultyDisk::new(0);
+    let model = Model::create_with_size(1, 10_000);
+    let store = Arc::default();
+    let log = create_log(&disk, &model);
+    let mut archiver = open_archiver(&log, &store);
+    run_steps(|| archiver.upload_records(&create_snapshot(&model, 9000))).unwrap();
+    disk.remove_file("/log/records-0-000000".as_ref()).unwrap();
+    for retained_bytes in [u64::MAX, 0] {
+        let log = open_log(&disk);
+        let mut archiver = open_archiver(&log, &store);
+        run_steps(|| archiver.release_segment(&log.get_syncer(), retained_bytes)).unwrap();
+        run_steps(|| archiver.restore_pinned_pages()).unwrap();
+        assert!(!log.get_reader().lacks_pinned_pages());
+        model.assert_matches(&log.get_reader());
+    }
 }

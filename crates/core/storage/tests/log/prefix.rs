@@ -191,3 +191,19 @@ fn read_and_prove_the_control_entries_before_a_snapshot() {
         assert!(log.get_reader().lacks_prefix_leaves() && open_log(&disk).get_reader().lacks_prefix_leaves());
     }
 }
+
+#[test]
+fn find_no_damage_in_a_branch_that_was_copied_before_the_prefix() {
+    for seed in 0..4 {
+        let model = Model::create_with_size(seed, 5000);
+        let snapshot = read_snapshot(&create_log(&FaultyDisk::new(0), &model).get_reader(), 3000);
+        let fork_index = snapshot.tree.size + 300;
+        let loser = super::fork::create_fork(&model, fork_index, fork_index + 50);
+        let (disk, store) = (FaultyDisk::new(seed), Arc::default());
+        let (mut log, prefix) = start_log(&disk, &store, &model, &snapshot);
+        copy_branch(&mut log, &loser, fork_index).unwrap();
+        fill_prefix(&log, &store, prefix);
+        assert_eq!(scrub_log(&log, &mut create_peer(&loser)).unwrap(), 0, "seed {seed}");
+        loser.assert_matches(&log.get_orphaned_branches()[0].reader);
+    }
+}
