@@ -8,11 +8,11 @@ use crate::machine::wait_until;
 use crate::query::{Agreement, Query};
 use crate::{Client, ClientError, Session};
 use event_listener::Event;
-use futures::future::{join_all, select_all};
+use futures::future::{join_all, select, select_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, select_biased};
 use orbital_protocol::ledger::{Refusal, Request, ValidatorStatus, list_mirror_centers};
-use orbital_protocol::{EntryLocation, LogId, NodeId};
+use orbital_protocol::{EntryLocation, Hashed, LogId, NodeId, ValidatorSet};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -128,7 +128,26 @@ impl Client {
             }
         }
         let has_outage = AtomicBool::new(false);
-        let mut origin_query = std::pin::pin!(self.query_validators(query, &attempt));
+        // Validators whose archive is down stay ready, so only their refusals show that they cannot answer.
+        let failed_keys = &Mutex::new(BTreeSet::new());
+        let attempt_at_origin = |channel: Arc<Channel>| {
+            let key = channel.key;
+            attempt(channel).inspect(move |result| {
+                if matches!(result, Err(ClientError::Refused(Refusal::StorageFailure(_)))) {
+                    failed_keys.lock().insert(key);
+                }
+            })
+        };
+        let wait_for_storage_failures = async {
+            let is_reported = |voters: Hashed<ValidatorSet>| {
+                query.agreement == Agreement::One
+                    && failed_keys.lock().len() >= Agreement::OneHonest.get_answer_count(&voters)
+            };
+            while !self.get_voters(log).is_ok_and(is_reported) {
+                self.sleep_for(self.get_probe_interval()).await;
+            }
+        };
+        let mut origin_query = std::pin::pin!(self.query_validators(query, attempt_at_origin));
         let mut mirror_query = Box::pin(async {
             if self.find_outage(log).is_none() {
                 // An idle log holds a subscription's request at one validator after another.
@@ -140,7 +159,8 @@ impl Client {
             }
             // A rebuilt center serves its new epoch while it still fetches the earlier ones.
             let epochs = if query.spans_epochs { 0..=log.epoch } else { log.epoch..=log.epoch };
-            select_all(epochs.map(|epoch| Box::pin(self.wait_for_outage(LogId { epoch, ..log })))).await;
+            let outage = select_all(epochs.map(|epoch| Box::pin(self.wait_for_outage(LogId { epoch, ..log }))));
+            select(outage, Box::pin(wait_for_storage_failures)).await;
             has_outage.store(true, Relaxed);
             Box::pin(self.query_mirrors(query, log, &attempt, &is_useful, false)).await
         });

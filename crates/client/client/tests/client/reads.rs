@@ -308,3 +308,17 @@ async fn ask_the_mirror_while_new_validators_fetch_a_closed_epoch() {
         result = client.get_entry(create_location(2), None) => panic!("the mirror was not asked: {result:?}"),
     }
 }
+
+#[tokio::test]
+async fn read_from_the_mirror_while_the_archives_of_a_ready_center_are_down() {
+    let fleet = MockFleet::start_fleet();
+    fleet.append_entries(LOG, 0, create_entries(0..5));
+    fleet.update_validators(OTHER_CENTER, 1..=7, |validator| validator.mirrored_branch = Some(0));
+    let refuse_entries = change_results(|result| {
+        if matches!(result, Ok(Response::Entry(_))) {
+            *result = Err(Refusal::StorageFailure("the archive does not answer".into()));
+        }
+    });
+    fleet.set_behavior(1..=7, refuse_entries);
+    assert_eq!(fleet.create_client(OPERATOR).get_entry(create_location(3), None).await.unwrap().entry.index, 3);
+}
