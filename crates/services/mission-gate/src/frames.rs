@@ -6,7 +6,9 @@ use crate::stream::{Arrival, Rejection, Splitter};
 use bytes::{Bytes, BytesMut};
 use orbital_frames::FrameError;
 use orbital_frames::tm::{Extracted, PacketExtractor, TmFormat, TmFrame};
+use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
 
 /// A stream ends after this many in a row.
 const MAX_INVALID_FRAME_COUNT: usize = 8;
@@ -20,11 +22,16 @@ struct VirtualChannel {
     recent_frames: VecDeque<Bytes>,
 }
 
-/// The frames of one sender.
-pub(crate) struct FrameSplitter<'a> {
+/// The virtual channels of one sending host, whose connections and ports may change within a packet.
+pub(crate) struct FrameDecoder<'a> {
     config: &'a TelemetryFrames,
     channels: BTreeMap<u8, VirtualChannel>,
-    /// The start of a frame of a TCP stream.
+}
+
+/// The frames of one connection.
+pub(crate) struct FrameSplitter<'a> {
+    decoder: Rc<RefCell<FrameDecoder<'a>>>,
+    /// The start of a frame.
     buffer: BytesMut,
     /// Since the last valid one.
     invalid_frame_count: usize,
@@ -33,14 +40,24 @@ pub(crate) struct FrameSplitter<'a> {
 }
 
 impl<'a> FrameSplitter<'a> {
+    pub fn new(decoder: Rc<RefCell<FrameDecoder<'a>>>) -> Self {
+        Self { decoder, buffer: BytesMut::new(), invalid_frame_count: 0, is_broken: false }
+    }
+}
+
+impl<'a> FrameDecoder<'a> {
     pub fn new(config: &'a TelemetryFrames) -> Self {
-        Self { config, channels: BTreeMap::new(), buffer: BytesMut::new(), invalid_frame_count: 0, is_broken: false }
+        Self { config, channels: BTreeMap::new() }
+    }
+
+    /// Rejects the packets that await a further frame.
+    pub fn reject_partial_packets(&mut self) -> Vec<Arrival> {
+        self.channels.values_mut().filter_map(|channel| channel.extractor.take_fragment()).map(convert_result).collect()
     }
 
     pub fn handle_frame(&mut self, frame: Bytes) -> Vec<Arrival> {
-        let result = self.extract_packets(&frame);
-        self.invalid_frame_count = if result.is_ok() { 0 } else { self.invalid_frame_count + 1 };
-        result.unwrap_or_else(|error| vec![Arrival::Rejected(frame, Rejection::InvalidFrame(error))])
+        self.extract_packets(&frame)
+            .unwrap_or_else(|error| vec![Arrival::Rejected(frame, Rejection::InvalidFrame(error))])
     }
 
     fn extract_packets(&mut self, bytes: &Bytes) -> Result<Vec<Arrival>, FrameError> {
@@ -78,9 +95,12 @@ impl Splitter for FrameSplitter<'_> {
     fn handle_bytes(&mut self, bytes: &[u8]) -> Vec<Arrival> {
         self.buffer.extend_from_slice(bytes);
         let mut arrivals = Vec::new();
-        while self.buffer.len() >= self.config.frame_bytes {
-            let frame = self.buffer.split_to(self.config.frame_bytes).freeze();
-            arrivals.extend(self.handle_frame(frame));
+        let frame_bytes = self.decoder.borrow().config.frame_bytes;
+        while self.buffer.len() >= frame_bytes {
+            let results = self.decoder.borrow_mut().handle_frame(self.buffer.split_to(frame_bytes).freeze());
+            let is_invalid = matches!(results[..], [Arrival::Rejected(_, Rejection::InvalidFrame(_))]);
+            self.invalid_frame_count = if is_invalid { self.invalid_frame_count + 1 } else { 0 };
+            arrivals.extend(results);
             if self.invalid_frame_count >= MAX_INVALID_FRAME_COUNT {
                 arrivals.extend(self.reject_buffer(Rejection::Disconnected));
             }
@@ -88,13 +108,11 @@ impl Splitter for FrameSplitter<'_> {
         arrivals
     }
 
-    /// Ends the stream, and rejects its partial frame and its partial packets.
+    /// Ends the stream, and rejects its partial frame.
     fn reject_buffer(&mut self, rejection: Rejection) -> Vec<Arrival> {
         self.is_broken = true;
-        let fragments =
-            self.channels.values_mut().filter_map(|channel| channel.extractor.take_fragment()).map(convert_result);
         let partial_frame = Some(self.buffer.split().freeze()).filter(|bytes| !bytes.is_empty());
-        fragments.chain(partial_frame.map(|bytes| Arrival::Rejected(bytes, rejection))).collect()
+        Vec::from_iter(partial_frame.map(|bytes| Arrival::Rejected(bytes, rejection)))
     }
 }
 
@@ -102,5 +120,6 @@ fn convert_result(result: Extracted) -> Arrival {
     match result {
         Extracted::Packet(bytes) => Arrival::Packet(bytes.into()),
         Extracted::Fragment(bytes) => Arrival::Rejected(bytes.into(), Rejection::Fragment),
+        Extracted::Encapsulation(bytes) => Arrival::Rejected(bytes.into(), Rejection::Encapsulation),
     }
 }

@@ -2,14 +2,16 @@
 
 use crate::config::TelemetryFrames;
 use crate::connector::{Connector, IN_FLIGHT_TIMEOUT, sleep_after_stop};
-use crate::frames::FrameSplitter;
+use crate::frames::{FrameDecoder, FrameSplitter};
 use crate::stream::{Arrival, Rejection, Splitter, StreamKind, StreamSplitter, split_whole_packets};
 use crate::udp::{MAX_DATAGRAM_SIZE, UdpInput};
 use crate::{Endpoint, GateEvent};
 use bytes::Bytes;
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::rc::Rc;
 use std::time::Duration;
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
@@ -58,25 +60,20 @@ impl Input {
         log_event: &dyn Fn(&GateEvent),
     ) {
         let handle_arrival = &handle_arrival;
+        let decoders = RefCell::new(BTreeMap::new());
+        let get_decoder = |config, source: SocketAddr| {
+            let create_decoder = || (Rc::new(RefCell::new(FrameDecoder::new(config))), source);
+            decoders.borrow_mut().entry(source.ip()).or_insert_with(create_decoder).0.clone()
+        };
         match self {
             Self::Udp(input) => {
                 let handle_datagrams = async {
-                    // A packet can span the frames of one host, whose port may change.
-                    let mut splitters = BTreeMap::new();
                     while let Some((datagram, source)) = input.receive_datagram().await {
                         let arrivals = match framing {
                             Framing::Packets(_) => split_datagram(datagram),
-                            Framing::Frames(config) => {
-                                let entry = splitters.entry(source.ip());
-                                entry.or_insert_with(|| (FrameSplitter::new(config), source)).0.handle_frame(datagram)
-                            }
+                            Framing::Frames(config) => get_decoder(config, source).borrow_mut().handle_frame(datagram),
                         };
                         for arrival in arrivals {
-                            handle_arrival(arrival, source).await;
-                        }
-                    }
-                    for (mut splitter, source) in splitters.into_values() {
-                        for arrival in splitter.reject_buffer(Rejection::Disconnected) {
                             handle_arrival(arrival, source).await;
                         }
                     }
@@ -89,9 +86,19 @@ impl Input {
             }
             Self::Tcp(connector) => {
                 let serve_connection = |stream, source| {
-                    read_stream(stream, framing, packet_timeout, stop, move |arrival| handle_arrival(arrival, source))
+                    let splitter: Box<dyn Splitter> = match framing {
+                        Framing::Packets(kind) => Box::new(StreamSplitter::new(kind)),
+                        Framing::Frames(config) => Box::new(FrameSplitter::new(get_decoder(config, source))),
+                    };
+                    read_stream(stream, splitter, packet_timeout, stop, move |arrival| handle_arrival(arrival, source))
                 };
                 connector.serve_connections(serve_connection, stop, log_event).await;
+            }
+        }
+        for (decoder, source) in decoders.into_inner().into_values() {
+            let arrivals = decoder.borrow_mut().reject_partial_packets();
+            for arrival in arrivals {
+                handle_arrival(arrival, source).await;
             }
         }
     }
@@ -106,15 +113,11 @@ fn split_datagram(datagram: Bytes) -> Vec<Arrival> {
 
 async fn read_stream<F: Future<Output = ()>>(
     mut stream: TcpStream,
-    framing: Framing<'_>,
+    mut splitter: Box<dyn Splitter + '_>,
     packet_timeout: Duration,
     stop: &CancellationToken,
     handle_arrival: impl Fn(Arrival) -> F,
 ) -> io::Result<()> {
-    let mut splitter: Box<dyn Splitter + Send> = match framing {
-        Framing::Packets(kind) => Box::new(StreamSplitter::new(kind)),
-        Framing::Frames(config) => Box::new(FrameSplitter::new(config)),
-    };
     let mut buffer = vec![0; MAX_DATAGRAM_SIZE];
     let mut result = Ok(());
     let mut read_deadline = std::pin::pin!(sleep_after_stop(stop, READ_TIMEOUT_AFTER_STOP));
@@ -141,4 +144,44 @@ async fn read_stream<F: Future<Output = ()>>(
         }
     }
     result
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use orbital_frames::tm::{TmEncoder, TmFormat};
+    use tokio::io::AsyncWriteExt;
+
+    #[tokio::test]
+    async fn drop_copies_and_report_gap_across_connections_of_one_host() {
+        let config =
+            TelemetryFrames { spacecraft_id: 9, frame_bytes: 64, virtual_channels: vec![0], has_error_control: true };
+        let mut encoder = TmEncoder::new(TmFormat { frame_bytes: 64, has_error_control: true }, 9, 0, false);
+        // Each packet takes two frames.
+        let packets = Vec::from_iter(
+            (0..4).map(|index| orbital_protocol::create_telecommand_packet(300, &[index; 106]).unwrap()),
+        );
+        let frames = Vec::from_iter(packets.iter().flat_map(|packet| encoder.push_packet(packet)));
+        let input = Input::bind_input(Endpoint::TcpServer(([127, 0, 0, 1], 0).into()), &[]).await.unwrap();
+        let Ok(Endpoint::TcpServer(address)) = input.get_endpoint() else { panic!("expected a server") };
+        let (stop, arrivals) = (CancellationToken::new(), RefCell::new(Vec::new()));
+        let send_frames = async {
+            for indexes in [0..3, 1..4, 6..8] {
+                let mut stream = TcpStream::connect(address).await.unwrap();
+                stream.write_all(&frames[indexes].concat()).await.unwrap();
+                stream.shutdown().await.unwrap();
+                assert_eq!(stream.read(&mut [0]).await.unwrap(), 0);
+            }
+            stop.cancel();
+        };
+        let record_arrival = async |arrival, _| arrivals.borrow_mut().push(arrival);
+        let timeout = Duration::from_secs(60);
+        tokio::join!(
+            send_frames,
+            input.receive_packets(Framing::Frames(&config), timeout, record_arrival, &stop, &|_| {})
+        );
+        let [first, second, last] = [0, 1, 3].map(|index| Arrival::Packet(packets[index].clone().into()));
+        let gap = Arrival::Rejected(Bytes::new(), Rejection::MissingFrames { virtual_channel: 0, frame_count: 2 });
+        assert_eq!(arrivals.into_inner(), [first, second, gap, last]);
+    }
 }

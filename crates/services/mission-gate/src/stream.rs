@@ -5,6 +5,8 @@ use orbital_protocol::ccsds::{Packet, PacketError};
 
 /// The size of a full queue of the largest telecommands.
 const MAX_UNALIGNED_BYTES: usize = 4 << 20;
+/// Beyond that size, a command is released once this many whole packets follow it, which a wrong length would prevent.
+const ALIGNED_PACKET_COUNT: usize = 32;
 /// The connection ends after this many timeouts without a released packet.
 const MAX_TIMEOUT_COUNT: usize = 8;
 
@@ -28,14 +30,18 @@ pub(crate) enum Rejection {
     Ambiguous,
     #[error("the connection ended inside a packet")]
     Disconnected,
-    #[error("{MAX_UNALIGNED_BYTES} bytes arrived without a pause at the end of a packet")]
+    #[error("{MAX_UNALIGNED_BYTES} bytes arrived after a timeout, without a pause at the end of a packet")]
     Unaligned,
     #[error("{0}")]
     InvalidHeader(PacketError),
     #[error("{0}")]
     InvalidFrame(orbital_frames::FrameError),
-    #[error("these bytes of a transfer frame are no whole packet; a frame before or after them is missing")]
+    #[error(
+        "these bytes of a transfer frame are no whole packet; they are invalid, or a frame before or after them is missing"
+    )]
     Fragment,
+    #[error("these bytes are an encapsulation packet (version 7), and the gate takes only space packets")]
+    Encapsulation,
     #[error("the count of virtual channel {virtual_channel} skips {frame_count} transfer frames, modulo 256")]
     MissingFrames { virtual_channel: u8, frame_count: u8 },
 }
@@ -113,7 +119,10 @@ impl Splitter for StreamSplitter {
         } else if cause != PacketError::Truncated {
             arrivals.extend(self.reject_buffer(Rejection::InvalidHeader(cause)));
         } else if self.buffer.len() > MAX_UNALIGNED_BYTES {
-            arrivals.extend(self.reject_buffer(Rejection::Unaligned));
+            arrivals.extend(match self.timed_out_prefixes.is_empty() {
+                true => self.take_packets(self.packet_sizes.len().saturating_sub(ALIGNED_PACKET_COUNT)),
+                false => self.reject_buffer(Rejection::Unaligned),
+            });
         }
         arrivals
     }
@@ -156,9 +165,13 @@ impl StreamSplitter {
         if self.is_late_remainder() {
             return Vec::new();
         }
-        self.parsed_size = 0;
         self.timed_out_prefixes.clear();
-        self.packet_sizes.drain(..).map(|size| Arrival::Packet(self.buffer.split_to(size).freeze())).collect()
+        self.take_packets(self.packet_sizes.len())
+    }
+
+    fn take_packets(&mut self, count: usize) -> Vec<Arrival> {
+        self.parsed_size -= self.packet_sizes[..count].iter().sum::<usize>();
+        self.packet_sizes.drain(..count).map(|size| Arrival::Packet(self.buffer.split_to(size).freeze())).collect()
     }
 
     /// The rest of a wrapper can be a whole packet itself, which must not run apart from its wrapper.
@@ -198,6 +211,17 @@ mod tests {
                 assert!(!splitter.has_partial_input() && !splitter.is_broken);
             }
         }
+    }
+
+    #[test]
+    fn release_every_command_of_a_stream_whose_reads_never_end_with_a_packet() {
+        let packet_count = 2 * MAX_UNALIGNED_BYTES / PACKET.len();
+        let stream = PACKET.repeat(packet_count);
+        let mut splitter = StreamSplitter::new(StreamKind::Commands);
+        let segments = std::iter::once(&stream[..1]).chain(stream[1..].chunks(65_536));
+        assert!(
+            Vec::from_iter(segments.flat_map(|segment| splitter.handle_bytes(segment))) == create_packets(packet_count)
+        );
     }
 
     #[test]

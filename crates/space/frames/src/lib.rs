@@ -1,6 +1,7 @@
 //! CCSDS TC (232.0-B-4) and TM (132.0-B-3) transfer frames, and the pass protocol as space packets (133.0-B-2) on a
 //! virtual channel of its own. No I/O. Synchronization and channel coding are the radio's.
 
+mod encapsulation;
 mod error_control;
 mod frame_link;
 mod parameters;

@@ -1,8 +1,9 @@
 //! TM transfer frames of the packet service. They have one size, and a packet can span several.
 
+use crate::encapsulation::{is_encapsulation_packet, is_idle_encapsulation_packet, measure_packet};
 use crate::space_packet::{MIN_PACKET_BYTES, encode_idle_packet, is_idle_packet};
 use crate::{FrameError, MAX_SPACECRAFT_ID, error_control};
-use orbital_protocol::ccsds::{Packet, PacketError};
+use orbital_protocol::ccsds::PacketError;
 use std::ops::RangeInclusive;
 
 pub const FRAME_BYTES_RANGE: RangeInclusive<usize> = 32..=2048;
@@ -59,6 +60,24 @@ pub enum Extracted {
     Packet(Vec<u8>),
     /// A part of a packet whose other frames are missing, or bytes that are no packet.
     Fragment(Vec<u8>),
+    /// A whole encapsulation packet that is not idle.
+    Encapsulation(Vec<u8>),
+}
+
+impl Extracted {
+    /// Returns `None` for an idle packet.
+    fn from_packet(bytes: Vec<u8>) -> Option<Self> {
+        let create_result = if is_encapsulation_packet(&bytes) { Self::Encapsulation } else { Self::Packet };
+        (!is_idle_data(&bytes)).then(|| create_result(bytes))
+    }
+}
+
+/// `bytes` start at a packet boundary. Some spacecraft fill a frame with zeros.
+fn is_idle_data(bytes: &[u8]) -> bool {
+    match is_encapsulation_packet(bytes) {
+        true => is_idle_encapsulation_packet(bytes),
+        false => is_idle_packet(bytes) || bytes.iter().all(|byte| *byte == 0),
+    }
 }
 
 impl<'a> TmFrame<'a> {
@@ -152,7 +171,7 @@ impl PacketExtractor {
         self.next_frame_count.map_or(0, |expected| frame.frame_count.wrapping_sub(expected))
     }
 
-    /// Omits idle packets. Every other byte of an accepted frame is returned once, now or by a later call.
+    /// Omits idle packets and zero fill. Every other byte of an accepted frame is returned once, now or by a later call.
     pub fn handle_frame(&mut self, frame: &TmFrame<'_>) -> Result<Vec<Extracted>, FrameError> {
         if frame.status & SYNCHRONIZATION_FLAG != 0 {
             return Err(FrameError::NotPackets);
@@ -172,28 +191,29 @@ impl PacketExtractor {
         let has_packet_start = !self.partial_packet.is_empty();
         self.partial_packet.extend(continuation);
         // The count has 8 bits, so the packet must also end where this frame says that the next one starts.
-        match Packet::parse_first(&self.partial_packet).map(|packet| packet.get_bytes().len()) {
+        match measure_packet(&self.partial_packet) {
             _ if !has_packet_start => results.extend(self.take_bytes().map(Extracted::Fragment)),
-            Ok(size) if size == self.partial_packet.len() => results.extend(self.take_bytes().map(Extracted::Packet)),
+            Ok(size) if size == self.partial_packet.len() => {
+                results.extend(self.take_bytes().and_then(Extracted::from_packet))
+            }
             Err(PacketError::Truncated) if rest.is_empty() => {}
             _ => results.extend(self.take_fragment()),
         }
-        while let Ok(packet) = Packet::parse_first(rest) {
-            results.push(Extracted::Packet(packet.get_bytes().to_vec()));
-            rest = &rest[packet.get_bytes().len()..];
+        while let Ok(size) = measure_packet(rest) {
+            results.extend(Extracted::from_packet(rest[..size].to_vec()));
+            rest = &rest[size..];
         }
-        if Packet::parse_first(rest) == Err(PacketError::Truncated) {
+        if measure_packet(rest) == Err(PacketError::Truncated) {
             self.partial_packet.extend(rest);
-        } else {
+        } else if rest.iter().any(|byte| *byte != 0) {
             results.push(Extracted::Fragment(rest.to_vec()));
         }
-        results.retain(|result| !matches!(result, Extracted::Packet(bytes) if is_idle_packet(bytes)));
         Ok(results)
     }
 
     /// Gives up on the packet that awaits its next frame.
     pub fn take_fragment(&mut self) -> Option<Extracted> {
-        self.take_bytes().filter(|bytes| !is_idle_packet(bytes)).map(Extracted::Fragment)
+        self.take_bytes().filter(|bytes| !is_idle_data(bytes)).map(Extracted::Fragment)
     }
 
     fn take_bytes(&mut self) -> Option<Vec<u8>> {

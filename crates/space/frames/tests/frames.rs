@@ -207,3 +207,28 @@ fn refuse_invalid_parameters_by_name() {
         assert!(message.contains(expected), "{message}");
     }
 }
+
+#[test]
+fn continue_behind_encapsulation_packets_and_zero_fill_at_any_frame_size() {
+    let packet = create_telecommand_packet(300, &[7; 9]).unwrap();
+    let encapsulated = [&[0xea, 0, 0, 40][..], &[9; 36]].concat();
+    let idle_packets = [&[0xe0][..], &[0xe1, 3, 0], &[0xe2, 0, 0, 5, 0], &[0xe3, 0, 0, 0, 0, 0, 0, 9, 0]];
+    for frame_bytes in 32..80 {
+        let format = TmFormat { frame_bytes, has_error_control: false };
+        let mut encoder = TmEncoder::new(format, 1, 0, false);
+        let mut frames = Vec::new();
+        for other in idle_packets.into_iter().chain([&encapsulated[..]]) {
+            frames.extend([other, &packet].into_iter().flat_map(|bytes| encoder.push_packet(bytes)));
+        }
+        while encoder.has_partial_frame() {
+            frames.extend(encoder.push_packet(&[0]));
+        }
+        frames.extend(encoder.push_packet(&packet).into_iter().chain(encoder.flush_frame()));
+        let mut extractor = PacketExtractor::default();
+        let extract_packets =
+            |bytes: &Vec<u8>| extractor.handle_frame(&TmFrame::parse_frame(bytes, format).unwrap()).unwrap();
+        let mut expected = vec![Extracted::Packet(packet.clone()); 6];
+        expected.insert(4, Extracted::Encapsulation(encapsulated.clone()));
+        assert_eq!(Vec::from_iter(frames.iter().flat_map(extract_packets)), expected, "{frame_bytes}");
+    }
+}

@@ -107,10 +107,12 @@ impl HistoryEntry {
 pub(super) fn parse_page(bytes: &[u8]) -> anyhow::Result<Vec<HistoryEntry>> {
     #[derive(Deserialize)]
     struct Page {
-        #[serde(default)]
-        commands: Vec<EntryJson>,
+        commands: Option<Vec<EntryJson>>,
+        /// Its name before Yamcs 5.10. Later releases send both.
+        entry: Option<Vec<EntryJson>>,
     }
-    serde_json::from_slice::<Page>(bytes)?.commands.into_iter().map(HistoryEntry::from_json).collect()
+    let Page { commands, entry } = serde_json::from_slice(bytes)?;
+    commands.or(entry).into_iter().flatten().map(HistoryEntry::from_json).collect()
 }
 
 pub(crate) struct YamcsApi {
@@ -261,4 +263,19 @@ async fn read_response(request: reqwest::RequestBuilder) -> anyhow::Result<(Stat
         ensure!(bytes.len() <= MAX_RESPONSE_BYTES, "its answer exceeds {MAX_RESPONSE_BYTES} bytes");
     }
     Ok((response.status(), bytes))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn read_each_entry_once_under_either_field_name() {
+        let entries = json!([{"id": "1", "commandName": "/a", "generationTime": "2031-05-04T12:00:00Z"}]);
+        for page in
+            [json!({"entry": entries}), json!({"commands": entries}), json!({"entry": entries, "commands": entries})]
+        {
+            assert_eq!(parse_page(page.to_string().as_bytes()).unwrap().len(), 1, "{page}");
+        }
+    }
 }

@@ -4,6 +4,8 @@ use orbital_orders::{TimeArgument, parse_time};
 use orbital_protocol::MAX_REASON_BYTES;
 
 const EXECUTION_TIME_KEY: &str = "execute_at=";
+/// Covers one transposition, or two other typing errors.
+const MAX_KEY_DISTANCE: usize = 2;
 
 /// Returns the time of the word `execute_at=TIME`. Anything that resembles that word is an error, since the command would
 /// otherwise run at once.
@@ -13,12 +15,50 @@ pub(super) fn find_execution_time(comment: &str) -> Result<Option<TimeArgument>,
         let rest = lowercase[offset + word.len()..].trim_start_matches([' ', '\t', '_', '-']);
         rest.strip_prefix("at").is_some_and(|rest| !rest.starts_with(char::is_alphabetic))
     };
+    let other_words = Vec::from_iter(comment.split_whitespace().filter(|word| !word.starts_with(EXECUTION_TIME_KEY)));
+    if has_misspelled_time(&other_words.join(" ")) {
+        return Err(
+            "its comment resembles execute_at=TIME; write that word, or put no time after another `=`".to_owned()
+        );
+    }
     let attempt_count = lowercase.match_indices("execute").filter(is_attempt).count();
     match (attempt_count, comment.split_whitespace().find_map(|word| word.strip_prefix(EXECUTION_TIME_KEY))) {
         (0, _) => Ok(None),
         (1, Some(text)) => parse_time(text).map(Some).map_err(|error| format!("execute_at is {text:.40?}: {error}")),
         _ => Err("to time a command, its comment must have the word execute_at=TIME once, without spaces".to_owned()),
     }
+}
+
+/// Returns whether `text` assigns a time to any key, or has something like the key before a time or `=`.
+fn has_misspelled_time(text: &str) -> bool {
+    text.char_indices().any(|(offset, character)| {
+        let (before, rest) = text.split_at(offset);
+        let value = rest.split_whitespace().next().unwrap_or_default().trim_end_matches(|c: char| !c.is_alphanumeric());
+        let is_value_start = character == '+' || (character.is_ascii_digit() && !before.ends_with(char::is_numeric));
+        let is_time = is_value_start && value.contains(['+', ':']) && parse_time(value).is_ok();
+        (is_time && before.trim_end().ends_with('=')) || ((is_time || character == '=') && ends_with_key(before))
+    })
+}
+
+/// Returns whether the last words of `text` are within `MAX_KEY_DISTANCE` of the key, in their letters.
+fn ends_with_key(text: &str) -> bool {
+    let mut letters = String::new();
+    text.rsplit(|character: char| !character.is_alphabetic()).filter(|word| !word.is_empty()).take(3).any(|word| {
+        letters.insert_str(0, &word.to_lowercase());
+        compute_edit_distance(letters.as_bytes(), b"executeat") <= MAX_KEY_DISTANCE
+    })
+}
+
+fn compute_edit_distance(left: &[u8], right: &[u8]) -> usize {
+    let mut row = Vec::from_iter(0..=right.len());
+    for (left_index, left_byte) in left.iter().enumerate() {
+        let mut diagonal = std::mem::replace(&mut row[0], left_index + 1);
+        for (index, right_byte) in right.iter().enumerate() {
+            let distance = (diagonal + usize::from(left_byte != right_byte)).min(row[index].min(row[index + 1]) + 1);
+            diagonal = std::mem::replace(&mut row[index + 1], distance);
+        }
+    }
+    row[right.len()]
 }
 
 pub(super) fn format_reason(username: Option<&str>, comment: Option<&str>) -> String {
@@ -41,7 +81,7 @@ mod tests {
 
     #[test]
     fn refuse_every_misspelled_execution_time() {
-        for comment in ["", "execute attitude change", "executed at noon before"] {
+        for comment in ["", "execute attitude change", "executed at noon before", "duration=12 gain=+5 at 12:00"] {
             assert!(matches!(find_execution_time(comment), Ok(None)), "{comment}");
         }
         for comment in ["execute_at=+2h", "avoidance\r\nexecute_at=2031-05-04T12:00:00Z checked"] {
@@ -55,6 +95,15 @@ mod tests {
             "--execute-at +2h",
             "execute_at=2031-05-04T12:00:00",
             "execute_at=+1h execute_at=+2h",
+            "excute_at=+12h",
+            "exectue_at=noon",
+            "execute_ta=+12h",
+            "execute_att = +12h",
+            "execute.at=+12h",
+            "exeucte at +12h",
+            "excute_at:2031-05-04T12:00:00Z,",
+            "run_at=2031-05-04T12:00:00Z",
+            "execute_at=+1h at=+2h",
         ] {
             assert!(find_execution_time(comment).is_err(), "{comment}");
         }

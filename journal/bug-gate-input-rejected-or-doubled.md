@@ -1,0 +1,11 @@
+# A mission gate rejected or doubled valid input
+
+**Found by** an independent tester (a model). 
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| The packets behind an encapsulation packet were lost | An unknown version made the rest of the frame one fragment | The extractor reads its length, and omits idle ones and zero fill | `continue_behind_encapsulation_packets_and_zero_fill_at_any_frame_size` |
+| After a reconnection, copied frames were logged twice and gaps not reported | The channels' state was per connection | It is per host, as for UDP | `drop_copies_and_report_gap_across_connections_of_one_host` |
+| Over 4 MiB of telecommands without a pause were all rejected | Only a read that ended with a packet released any | Beyond that size, a packet is released once 32 whole ones follow it | `release_every_command_of_a_stream_whose_reads_never_end_with_a_packet` |
+
+**Cost.** A packet that a disconnection cuts off is reported at the host's next frame, or at the stop.
