@@ -1,10 +1,9 @@
 //! `orbital verify`
 
-use super::capture::LayoutArguments;
 use super::input::parse_hash;
 use super::order_text::{OfflineArguments, TextContext};
 use super::progress::create_progress_bar;
-use super::telemetry::{format_result, hash_capture};
+use super::telemetry::{ComparisonArguments, format_result, hash_capture};
 use super::timestamp::read_authorities;
 use anyhow::{Context, ensure};
 use orbital_contact_plan::format_duration;
@@ -41,7 +40,7 @@ pub struct Arguments {
     #[command(flatten)]
     offline: OfflineArguments,
     #[command(flatten)]
-    layout: LayoutArguments,
+    comparison: ComparisonArguments,
 }
 
 impl Arguments {
@@ -63,7 +62,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let verifier = RootVerifier::new(&genesis, Arc::new(StandardScheme::default()));
     let mut context = arguments.offline.create_context(&genesis)?;
     let authorities = arguments.authority_ca.as_deref().map(read_authorities).transpose()?;
-    let capture = arguments.capture.as_deref().map(|path| hash_capture(path, &arguments.layout)).transpose()?;
+    let capture = arguments.capture.as_deref().map(|path| hash_capture(path, &arguments.comparison)).transpose()?;
     let size = arguments.proof.metadata().map_or(0, |metadata| metadata.len());
     let progress = create_progress_bar(size, "verifying the proof {bar:40} {bytes}/{total_bytes} [{elapsed}]");
     let options = VerifyOptions {

@@ -4,7 +4,7 @@ mod report;
 mod verify;
 
 pub use report::format_result;
-pub use verify::hash_capture;
+pub use verify::{ComparisonArguments, hash_capture};
 
 use super::capture::{LayoutArguments, describe_capture_error, open_capture, warn_of_truncation};
 use orbital_protocol::ccsds::{CaptureError, CaptureLayout, CaptureSummary};

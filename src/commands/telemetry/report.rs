@@ -44,6 +44,9 @@ fn format_report(report: &CaptureReport, truncated_bytes: u64, period_text: &str
         ),
         period_text.to_owned(),
     ];
+    if report.idle_count > 0 {
+        lines.push(format!("  fill       {} idle packets, which no log has", report.idle_count));
+    }
     for range in report.faulty_packets.iter().take(MAX_PRINTED_FINDING_COUNT) {
         let PacketRange { kind, first_packet, packet_count, apid, sequence_count } = range;
         let packets = match packet_count {

@@ -8,7 +8,7 @@ use crate::commands::progress::{create_progress_bar, start_spinner};
 use anyhow::{Context, ensure};
 use orbital_client::PeriodPlan;
 use orbital_orders::{TimeArgument, parse_time};
-use orbital_protocol::NodeId;
+use orbital_protocol::{NodeId, PrincipalId};
 use orbital_storage::durable_file::replace_file_with;
 use orbital_telemetry::*;
 use std::io::{self, BufWriter, Seek};
@@ -32,18 +32,29 @@ pub struct Arguments {
     #[arg(long, value_name = "FILE")]
     proof: Option<PathBuf>,
     #[command(flatten)]
-    layout: LayoutArguments,
+    comparison: ComparisonArguments,
     #[command(flatten)]
     client: ClientArguments,
 }
 
-pub fn hash_capture(path: &Path, layout: &LayoutArguments) -> anyhow::Result<HashedCapture> {
+#[derive(clap::Args)]
+pub struct ComparisonArguments {
+    /// Compare the capture only with the digests of the client with this number. Repeat it for each trusted client.
+    #[arg(long = "source", value_name = "CLIENT")]
+    sources: Vec<u32>,
+    #[command(flatten)]
+    layout: LayoutArguments,
+}
+
+pub fn hash_capture(path: &Path, arguments: &ComparisonArguments) -> anyhow::Result<HashedCapture> {
+    let ComparisonArguments { sources, layout } = arguments;
     let size = path.metadata().map_or(0, |metadata| metadata.len());
     let progress = create_progress_bar(size, "reading the capture {bar:40} {bytes}/{total_bytes}, {eta} left");
     let result = open_capture(path, layout.create_layout())
         .and_then(|reader| HashedCapture::read_capture(reader, |size| progress.inc(size)));
     progress.finish_and_clear();
-    let capture = result.map_err(|error| describe_capture_error(path, error))?;
+    let mut capture = result.map_err(|error| describe_capture_error(path, error))?;
+    capture.comparison.set_trusted_clients(sources.iter().copied().map(PrincipalId).collect());
     if capture.padding_bytes > 0 {
         eprintln!("warning: {} bytes of the capture are fill, which is not compared", capture.padding_bytes);
     }
@@ -51,7 +62,7 @@ pub fn hash_capture(path: &Path, layout: &LayoutArguments) -> anyhow::Result<Has
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let capture = hash_capture(&arguments.file, &arguments.layout)?;
+    let capture = hash_capture(&arguments.file, &arguments.comparison)?;
     if let Some(proof) = arguments.proof.as_deref().and_then(|path| path.canonicalize().ok()) {
         ensure!(arguments.file.canonicalize().ok() != Some(proof), "--proof names the capture, which it would replace");
     }

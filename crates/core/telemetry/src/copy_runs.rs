@@ -19,8 +19,12 @@ pub struct OutboxMarker {
 #[derive(Serialize, Deserialize)]
 #[serde(tag = "event", rename_all = "kebab-case")]
 enum Marker {
-    /// Of `orbital relog`. It covers all later entries of its client.
-    EntriesRelogged {},
+    /// Of `orbital relog`. It covers the next `entry_count` entries of its stream.
+    EntriesRelogged {
+        entry_count: u64,
+    },
+    /// A restarted outbox continues with a new stream.
+    OutboxRecovered {},
     OutboxCopies(OutboxMarker),
 }
 
@@ -43,11 +47,18 @@ struct OutboxRun {
     max_time: MissionTime,
 }
 
+/// The copies after a marker of `relog`. A gate with the same key can log other entries between them.
+#[derive(Clone, Copy)]
+struct RelogRun {
+    number: u32,
+    stream_tag: u32,
+    remaining_count: u64,
+}
+
 #[derive(Default)]
 struct ClientRuns {
     run_count: u32,
-    /// 0 before the first marker of `relog`.
-    relog_run: u32,
+    relog_run: Option<RelogRun>,
     outbox_run: Option<OutboxRun>,
 }
 
@@ -71,7 +82,13 @@ impl CopyRuns {
             return (run.number, leaf.time.min(run.max_time));
         }
         match leaf.entry.get_text().and_then(|text| serde_json::from_str(text).ok()) {
-            Some(Marker::EntriesRelogged {}) => runs.relog_run = runs.start_run(),
+            Some(Marker::EntriesRelogged { entry_count }) => {
+                let (number, stream_tag) = (runs.start_run(), leaf.stream_tag);
+                runs.relog_run = Some(RelogRun { number, stream_tag, remaining_count: entry_count });
+            }
+            Some(Marker::OutboxRecovered {}) => {
+                runs.relog_run.iter_mut().for_each(|run| run.stream_tag = leaf.stream_tag)
+            }
             Some(Marker::OutboxCopies(OutboxMarker { first_number, max_time_ms })) => {
                 let continued_run = runs
                     .outbox_run
@@ -84,9 +101,15 @@ impl CopyRuns {
                     max_time: max_time_ms,
                 });
             }
-            None => {}
+            None => {
+                let is_copy = |run: &&mut RelogRun| run.stream_tag == leaf.stream_tag && run.remaining_count > 0;
+                if let Some(run) = runs.relog_run.as_mut().filter(is_copy) {
+                    run.remaining_count -= 1;
+                    return (run.number, leaf.time);
+                }
+            }
         }
-        (runs.relog_run, leaf.time)
+        (0, leaf.time)
     }
 }
 
@@ -117,8 +140,29 @@ mod tests {
         assert_eq!(add_submission(1, None), (0, 900));
         assert_eq!(add_submission(1, create_marker(12)), (1, 5));
         assert_eq!(add_submission(1, create_marker(13)), (2, 5));
-        let bytes = br#"{"event":"entries-relogged","entry_count":2}"#.into();
+        let bytes = br#"{"event":"entries-relogged","entry_count":4}"#.into();
         assert_eq!(add_submission(2, Some(Entry::OperatorAction { bytes })), (1, 900));
         assert_eq!([2, 1].map(|client| add_submission(client, None)), [(1, 900), (0, 900)]);
+        assert_eq!(add_submission(2, None), (0, 900), "the marker names only 4 copies");
+    }
+
+    #[test]
+    fn count_no_entry_of_another_stream_as_a_copy_of_relog() {
+        let create_action = |text: &str| Entry::OperatorAction { bytes: text.into() };
+        let digest = Entry::Telemetry { satellite: NodeId(1), digest: Hash::default() };
+        let entries = [
+            (1, create_action(r#"{"event":"entries-relogged","entry_count":2}"#)),
+            (1, digest.clone()),
+            (2, digest.clone()),
+            (3, create_action(r#"{"event":"outbox-recovered"}"#)),
+            (3, digest.clone()),
+            (3, digest),
+        ];
+        let mut runs = CopyRuns::default();
+        let results = entries.into_iter().zip(0..).map(|((stream_tag, entry), sequence)| {
+            let (time, client) = (MissionTime(900), PrincipalId(1));
+            runs.add_leaf(&Leaf { time, client, sequence, stream_tag, stream_id: None, position: 0, entry }).0
+        });
+        assert_eq!(Vec::from_iter(results), [0, 1, 0, 0, 1, 0]);
     }
 }

@@ -16,7 +16,7 @@ use crate::LoggedDigest;
 use crate::disk_array::DiskArray;
 use crate::sorter::Sorter;
 use alignment::Aligner;
-use orbital_protocol::{Hash, ccsds::Packet};
+use orbital_protocol::{Hash, PrincipalId, ccsds::Packet};
 use std::io;
 use zerocopy::{FromBytes, Immutable, IntoBytes, transmute};
 
@@ -106,9 +106,15 @@ pub struct CaptureComparison {
     packets: DiskArray<CapturedPacket>,
     positions: Sorter<DigestRecord>,
     entries: Sorter<LoggedRecord>,
+    trusted_clients: Vec<PrincipalId>,
 }
 
 impl CaptureComparison {
+    /// Ignores the digests of all other clients, unless `clients` is empty. Call it before [`Self::add_digest`].
+    pub fn set_trusted_clients(&mut self, clients: Vec<PrincipalId>) {
+        self.trusted_clients = clients;
+    }
+
     pub fn add_packet(&mut self, packet: Packet<'_>) -> io::Result<()> {
         let digest = transmute!(Hash::compute(packet.get_bytes()).0);
         self.positions.push_record(DigestRecord { digest, value: self.packets.get_length() })?;
@@ -125,6 +131,9 @@ impl CaptureComparison {
 
     pub fn add_digest(&mut self, logged: LoggedDigest) -> io::Result<()> {
         let LoggedDigest { location, time, client, copy_run, digest } = logged;
+        if !self.trusted_clients.is_empty() && !self.trusted_clients.contains(&client) {
+            return Ok(());
+        }
         let (center, epoch) = (location.log.center.0.into(), location.log.epoch);
         let source = Source { center, epoch, client: client.0, copy_run };
         self.entries.push_record(LoggedRecord {

@@ -2,7 +2,7 @@
 
 use super::{CapturedPacket, JoinedEntry, LeftoverEntry};
 use crate::disk_array::DiskArray;
-use orbital_protocol::{LogId, MissionTime, NodeId};
+use orbital_protocol::{LogId, MissionTime, NodeId, ccsds::Packet};
 use serde::Serialize;
 use std::io;
 
@@ -59,6 +59,8 @@ pub struct CaptureReport {
     /// Each of these is also in `unlogged_count` and in `missing_count`.
     pub altered_count: u64,
     pub reordered_count: u64,
+    /// Idle packets that no log has. They are fill, which a gate drops from frames, and in no other count but `packet_count`.
+    pub idle_count: u64,
     pub faulty_packets: Vec<PacketRange>,
     pub missing_packets: Vec<MissingRange>,
     /// A list has reached [`MAX_FINDING_COUNT`], and omits the rest.
@@ -75,6 +77,13 @@ pub(super) fn create_report(
         missing_count: missing_entries.get_length(),
         ..Default::default()
     };
+    for position in 0..packets.get_length() {
+        let CapturedPacket { apid, fault, .. } = packets.read_record(position)?;
+        if apid == Packet::IDLE_APID && fault == PacketFault::Added as u16 {
+            packets.get_mut(position)?.fault = 0;
+            report.idle_count += 1;
+        }
+    }
     let mut next_in_range = None;
     for number in 0..missing_entries.get_length() {
         let missing = missing_entries.read_record(number)?;
@@ -105,7 +114,7 @@ pub(super) fn create_report(
     for position in 0..packets.get_length() {
         report.add_packet(position, packets.read_record(position)?);
     }
-    report.matching_count = report.packet_count - report.unlogged_count;
+    report.matching_count = report.packet_count - report.unlogged_count - report.idle_count;
     report.is_match = [report.unlogged_count, report.missing_count, report.reordered_count] == [0; 3];
     Ok(report)
 }

@@ -157,3 +157,33 @@ fn agree_with_the_definition_on_random_edits() {
     }
     assert!((300..1200).contains(&match_count), "match_count is {match_count}");
 }
+
+/// Each logged packet comes with its client.
+fn compare_packets(capture: &[&Vec<u8>], logged: &[(u32, &Vec<u8>)], trusted_clients: &[u32]) -> CaptureReport {
+    let mut comparison = CaptureComparison::default();
+    comparison.set_trusted_clients(trusted_clients.iter().copied().map(PrincipalId).collect());
+    capture.iter().for_each(|bytes| comparison.add_packet(Packet::parse_first(bytes).unwrap()).unwrap());
+    for ((client, bytes), index) in logged.iter().zip(0..) {
+        let location = EntryLocation { log: LogId { center: NodeId(1001), epoch: 0 }, index };
+        let (client, digest) = (PrincipalId(*client), Hash::compute(bytes));
+        comparison.add_digest(LoggedDigest { location, time: MissionTime::ZERO, client, copy_run: 0, digest }).unwrap();
+    }
+    comparison.create_report().unwrap()
+}
+
+#[test]
+fn count_unlogged_idle_packets_as_fill_and_require_logged_ones() {
+    let (packet, idle) = (&create_packet('a'), &vec![0x07, 0xff, 0xc0, 0, 0, 0, 0x55]);
+    let report = compare_packets(&[idle, packet, idle], &[(1, packet)], &[]);
+    assert_eq!((report.is_match, report.matching_count, report.idle_count), (true, 1, 2));
+    assert_eq!(compare_packets(&[packet], &[(1, packet), (1, idle)], &[]).missing_count, 1);
+    assert_eq!(compare_packets(&[idle], &[(1, packet)], &[]).missing_count, 1);
+}
+
+#[test]
+fn ignore_digests_of_untrusted_clients() {
+    let [authentic, forged] = &['a', 'b'].map(create_packet);
+    let logged = [(1, authentic), (2, forged)];
+    assert!(compare_packets(&[authentic], &logged, &[1]).is_match);
+    assert_eq!(compare_packets(&[authentic, forged], &logged, &[1]).unlogged_count, 1);
+}
