@@ -13,9 +13,17 @@ from typing import TYPE_CHECKING, TypeVar
 
 import boto3
 from botocore.config import Config
-from botocore.exceptions import BotoCoreError, ClientError
+from botocore.exceptions import BotoCoreError, ClientError, ParamValidationError
 
-from .station_server import Exceptions, ProviderUnavailableError, Schedule, StationPass, StationServer, parse_time
+from .station_server import (
+    Exceptions,
+    ProviderUnavailableError,
+    Schedule,
+    ScheduleIncompleteError,
+    StationPass,
+    StationServer,
+    parse_time,
+)
 from .text_files import read_text_file
 
 if TYPE_CHECKING:
@@ -28,6 +36,9 @@ BOOKED_STATUSES: list["ContactStatusType"] = [*PENDING_STATUSES, "PREPASS", "PAS
 FAILED_STATUSES: list["ContactStatusType"] = ["FAILED_TO_SCHEDULE", "AWS_CANCELLED", "AWS_FAILED"]
 # Any other error says nothing about the pass.
 REFUSAL_CODES = {"InvalidParameterException", "ResourceLimitExceededException", "ResourceNotFoundException"}
+THROTTLING_CODES = {"ThrottlingException", "TooManyRequestsException"}
+# A refusal that no answer has reported yet spares its call for this long.
+REFUSAL_LIFETIME_S = 600
 # A station answers within 10 s, so no call starts after half of that.
 CALL_START_TIMEOUT_S = 5
 CONCURRENT_CALL_COUNT = 4
@@ -70,6 +81,8 @@ def get_contact_key(contact: "ContactDataTypeDef") -> ContactKey:
 
 
 def describe_refusal(error: ClientError) -> str:
+    if error.response["Error"]["Code"] in THROTTLING_CODES:
+        raise ScheduleIncompleteError(str(error)) from error
     if error.response["Error"]["Code"] not in REFUSAL_CODES:
         raise error
     return error.response["Error"].get("Message") or error.response["Error"]["Code"]
@@ -83,6 +96,8 @@ class ContactScheduler:
         self.client = session.client("groundstation", region_name=config.region, config=CLIENT_CONFIG)
         # Once a failed contact is reported, the next request for its pass reserves it again.
         self.reported_ids: set[str] = set()
+        # By the name of the call and its pass: when and why AWS has refused it.
+        self.unreported_refusals: dict[tuple[str, StationPass], tuple[float, str]] = {}
 
     def apply_schedule(self, schedule: Schedule) -> Exceptions:
         try:
@@ -93,13 +108,16 @@ class ContactScheduler:
     def _reconcile_contacts(self, schedule: Schedule, deadline: float) -> Exceptions:
         exceptions = Exceptions()
         requested: dict[ContactKey, StationPass] = {}
+        contacts = self._list_contacts(schedule)
+        booked = [contact for contact in contacts if contact["contactStatus"] in BOOKED_STATUSES]
+        booked_keys = set(map(get_contact_key, booked))
+        # A pass is identified by its five fields, so it keeps its contact whatever its site is now.
+        tagged_keys = {parse_tag(contact): get_contact_key(contact) for contact in booked}
         for station_pass in schedule.passes:
             try:
-                requested[self._create_key(station_pass)] = station_pass
+                requested[tagged_keys.get(station_pass) or self._create_key(station_pass)] = station_pass
             except ValueError as error:
                 exceptions.refused[station_pass] = str(error)
-        contacts = self._list_contacts(schedule)
-        booked_keys = {get_contact_key(contact) for contact in contacts if contact["contactStatus"] in BOOKED_STATUSES}
         cancellations: dict[StationPass, str] = {}
         failed_ids = set()
         for contact in contacts:
@@ -109,7 +127,7 @@ class ContactScheduler:
                 continue
             if status in PENDING_STATUSES and tagged.start >= schedule.first_start and key not in requested:
                 cancellations[tagged] = contact["contactId"]
-            if status in FAILED_STATUSES and key not in booked_keys:
+            if status in FAILED_STATUSES and key not in booked_keys and tagged not in tagged_keys:
                 failed_ids.add(contact["contactId"])
                 if contact["contactId"] not in self.reported_ids:
                     exceptions.refused[requested.pop(key, tagged)] = contact.get("errorMessage") or status
@@ -118,6 +136,7 @@ class ContactScheduler:
         reservations = {station_pass: key for key, station_pass in requested.items() if key not in booked_keys}
         exceptions.refused |= self._run_calls(self._reserve_contact, reservations, deadline)
         self.reported_ids = failed_ids
+        self.unreported_refusals.clear()
         return exceptions
 
     def _create_key(self, station_pass: StationPass) -> ContactKey:
@@ -155,19 +174,23 @@ class ContactScheduler:
             tags={PASS_TAG: format_tag(station_pass)},
         )
 
-    @staticmethod
     def _run_calls(
-        call: Callable[[StationPass, Argument], None], arguments: dict[StationPass, Argument], deadline: float
+        self, call: Callable[[StationPass, Argument], None], arguments: dict[StationPass, Argument], deadline: float
     ) -> dict[StationPass, str]:
         """Returns the reason for each call that AWS refuses. The earliest passes come first."""
 
         def run_call(station_pass: StationPass) -> str | None:
+            refusal = self.unreported_refusals.get((call.__name__, station_pass))
+            if refusal is not None and time.monotonic() < refusal[0] + REFUSAL_LIFETIME_S:
+                return refusal[1]
             if time.monotonic() > deadline:
-                raise ProviderUnavailableError(f"{len(arguments)} changes take over {CALL_START_TIMEOUT_S} s")
+                raise ScheduleIncompleteError(f"{len(arguments)} changes take over {CALL_START_TIMEOUT_S} s")
             try:
                 call(station_pass, arguments[station_pass])
-            except ClientError as error:
-                return describe_refusal(error)
+            except (ClientError, ParamValidationError) as error:
+                reason = describe_refusal(error) if isinstance(error, ClientError) else str(error)
+                self.unreported_refusals[call.__name__, station_pass] = time.monotonic(), reason
+                return reason
             return None
 
         passes = sorted(arguments, key=lambda station_pass: station_pass.start)

@@ -58,6 +58,10 @@ class ProviderUnavailableError(Exception):
     """The schedule may be applied in part. The planner service sends it again."""
 
 
+class ScheduleIncompleteError(ProviderUnavailableError):
+    """The time was too short for all changes. The planner service continues at once with the same schedule."""
+
+
 def parse_time(text: str) -> datetime:
     time = datetime.fromisoformat(text)
     if time.tzinfo is None:
@@ -141,13 +145,17 @@ class _RequestHandler(BaseHTTPRequestHandler):
     timeout = READ_TIMEOUT_S
 
     def do_PUT(self) -> None:
+        is_incomplete = False
         try:
             status, value = self._answer_request()
         except (OSError, ProviderUnavailableError) as error:
             status, value = HTTPStatus.SERVICE_UNAVAILABLE, str(error)
+            is_incomplete = isinstance(error, ScheduleIncompleteError)
             self.log_error("%s", error)
         body = (json.dumps(value) if status == HTTPStatus.OK else str(value)).encode()
         self.send_response(status)
+        if is_incomplete:
+            self.send_header("Retry-After", "1")
         self.send_header("Content-Type", "application/json" if status == HTTPStatus.OK else "text/plain; charset=utf-8")
         self.send_header("Content-Length", str(len(body)))
         self.end_headers()

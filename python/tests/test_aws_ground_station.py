@@ -7,6 +7,7 @@ import uuid
 from contextlib import contextmanager
 from datetime import UTC, datetime, timedelta
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from types import SimpleNamespace
 
 import boto3
 import botocore.session
@@ -179,6 +180,36 @@ def test_report_refusals_and_answer_503_while_the_provider_fails(provider, tmp_p
         monkeypatch.setattr(aws_ground_station, "CALL_START_TIMEOUT_S", -1)
         assert put_schedule(url, [0, 1]).status_code == 503
         assert provider.list_starts() == [0]
+
+
+def test_keep_booked_contact_whatever_the_site_of_its_pass_is(provider, tmp_path):
+    with run_adapter(tmp_path) as url:
+        for site in ["Oregon 1", None, "Ohio 1"]:
+            assert put_schedule(url, [create_pass(0, site=site)]).json() == {"refused": [], "retained": []}
+    assert [(item["groundStation"], item["contactStatus"]) for item in provider.contacts.values()] == [
+        ("Oregon 1", "SCHEDULING")
+    ]
+
+
+def test_answer_schedule_whose_refusals_alone_exceed_the_time_of_a_request(provider, tmp_path, monkeypatch):
+    clock = SimpleNamespace(time_s=0)
+    monkeypatch.setattr(aws_ground_station, "time", SimpleNamespace(monotonic=lambda: clock.time_s))
+    monkeypatch.setattr(aws_ground_station, "CALL_START_TIMEOUT_S", 1.5)
+    monkeypatch.setattr(aws_ground_station, "CONCURRENT_CALL_COUNT", 1)
+    describe_refusal = aws_ground_station.describe_refusal
+
+    def describe_slow_refusal(error):
+        clock.time_s += 1
+        return describe_refusal(error)
+
+    monkeypatch.setattr(aws_ground_station, "describe_refusal", describe_slow_refusal)
+    provider.error_codes = {"ReserveContact": "ResourceLimitExceededException"}
+    with run_adapter(tmp_path) as url:
+        responses = [put_schedule(url, range(6)) for _ in range(3)]
+        assert [response.headers.get("Retry-After") for response in responses] == ["1", "1", None]
+        assert len(responses[-1].json()["refused"]) == 6
+        provider.error_codes = {}
+        assert put_schedule(url, range(6)).json()["refused"] == []
 
 
 def test_refuse_wrong_token_path_and_passes(provider, tmp_path):

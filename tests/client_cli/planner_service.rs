@@ -321,6 +321,19 @@ fn keep_logged_plan_when_only_gateway_without_its_changes_answers() {
 }
 
 #[test]
+fn send_no_schedule_before_each_center_has_answered() {
+    let cluster = TestCluster::create_with_options(" --speed 600 --no-wan");
+    get_stdout(cluster.run_orbital("cluster up --only validator-1001,gateway-1001,emulator,planner-1"));
+    let get_error = |status: &Value| status["planner"]["instances"][0]["cycle_error"].as_str().map(str::to_owned);
+    cluster.wait_for_plan_status(|status| get_error(status).is_some_and(|error| error.contains("center 1002")));
+    get_stdout(cluster.run_orbital("cluster down"));
+    let updates = orbital_emulator::read_schedule_updates(&cluster.directory.path().join("cluster/emulator/data"));
+    assert!(updates.unwrap().iter().all(|update| update.cancelled.is_empty()));
+    get_stdout(cluster.run_orbital("cluster up --only validator,gateway-1001,emulator,planner-1"));
+    cluster.wait_for_plan_status(|status| has_instances(status, 1) && get_error(status).is_none());
+}
+
+#[test]
 fn keep_allowance_of_urgent_passes_through_restart() {
     let cluster = TestCluster::create_with_options(" --speed 60 --planner-count 1");
     let directory = cluster.directory.path().join("cluster/planner-1");

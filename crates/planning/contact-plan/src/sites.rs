@@ -102,6 +102,14 @@ impl Sites {
         self.find_site_index(pass).map(|index| &self.sites[usize::from(index)])
     }
 
+    /// Returns the same sites, with each pass `offset_ms` later.
+    pub fn shift_passes(&self, offset_ms: u64) -> Self {
+        let shift_pass = |(pass, index): (Pass, u16)| {
+            (Pass { start: pass.start.add_ms(offset_ms), end: pass.end.add_ms(offset_ms), ..pass }, index)
+        };
+        Self::new(self.sites.clone(), self.list_passes().map(shift_pass))
+    }
+
     /// Returns the sites and passes of both. Where their antenna counts differ, that of `other` applies.
     pub(crate) fn merge_sites(&self, other: &Self) -> Self {
         let mut sites = other.sites.clone();

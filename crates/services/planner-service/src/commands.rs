@@ -2,11 +2,11 @@
 
 use futures::StreamExt;
 use orbital_client::{
-    Client, CommandReport, CommandStage, EntryLocation, LinkReports, LoggedPlanChanges, OpenCommandFollower,
+    Client, CommandReport, CommandStage, EntryLocation, LinkReports, LoggedPlanChanges, OpenCommandFollower, UnreadLog,
 };
 use orbital_planner::{OpenCommand, count_phases};
 use orbital_protocol::{CommandClass, GroupRole, LogId, MissionTime, NodeId, VoteProgress};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// A dead center or gateway delays a cycle by this much. A longer read of a log continues in the background.
@@ -26,6 +26,8 @@ pub(crate) struct CommandWatcher {
     last_votes: BTreeMap<(LogId, u64), VoteProgress>,
     /// The same for an entry that is not logged yet.
     next_progress: VoteProgress,
+    /// The centers whose logs, or their mirrors, the last read has not finished.
+    pub unread_centers: BTreeSet<NodeId>,
 }
 
 impl CommandWatcher {
@@ -36,12 +38,16 @@ impl CommandWatcher {
             client,
             last_votes: BTreeMap::new(),
             next_progress: VoteProgress::default(),
+            unread_centers: BTreeSet::new(),
         }
     }
 
     /// Returns the plan changes that were read since the last call.
     pub async fn read_logs(&mut self, now: MissionTime) -> LoggedPlanChanges {
         let (unread_logs, changes) = self.follower.read_logs(now, READ_TIMEOUT).await;
+        let is_unfinished =
+            |unread: &&UnreadLog| !unread.is_remainder_read && self.client.get_session().is_log_open(unread.log);
+        self.unread_centers = unread_logs.iter().filter(is_unfinished).map(|unread| unread.log.center).collect();
         for unread in unread_logs {
             tracing::debug!(log = %unread.log, reason = unread.reason, "commands of this log may be missing");
         }

@@ -151,7 +151,9 @@ impl Orbits {
             end: contact.end.add_ms(start_ms),
             ..*contact
         };
-        Ok(ContactPlan::new(predictor.find_opportunities(&self.options)?.get_contacts().iter().map(shift_contact)))
+        let predicted = predictor.find_opportunities(&self.options)?;
+        let sites = predicted.get_sites().shift_passes(start_ms);
+        Ok(ContactPlan::new(predicted.get_contacts().iter().map(shift_contact)).with_sites(sites))
     }
 }
 
@@ -225,6 +227,24 @@ mod tests {
         let (passes, age_h) = predict_second_day(&[0, 12]);
         assert_eq!(age_h, Some(12));
         assert!(has_expected_passes(passes) && !has_expected_passes(predict_second_day(&[0]).0));
+    }
+
+    #[test]
+    fn name_the_site_of_each_predicted_pass() {
+        let directory = tempfile::tempdir().unwrap();
+        let [elements, stations] = ["fleet.tle", "stations.csv"].map(|name| directory.path().join(name));
+        let tles = WalkerFleet::DEFAULT.format_tles(UTC.to_timestamp(MissionTime::ZERO).unwrap()).unwrap();
+        std::fs::write(&elements, tles).unwrap();
+        let header = "center,name,latitude_deg,longitude_deg,altitude_m,min_elevation_deg";
+        std::fs::write(&stations, format!("{header}\n1001,West,40,-120,0,5\n1001,East,40,60,0,5\n")).unwrap();
+        let config = PlannerConfig { elements: Some(elements), stations: Some(stations), ..Default::default() };
+        let registry = &TestFleet::create_stand_in(&FleetSpec::new(31, 1)).genesis.registry;
+        let mut files = InputFiles::new(config, UTC, HORIZON_MS);
+        files.refresh_inputs(MissionTime(20 * HOUR_MS), registry, &ContactPlan::default()).unwrap();
+        let opportunities = &files.get_inputs().unwrap().opportunities;
+        let passes = opportunities.list_passes().into_iter().filter(|pass| !pass.is_crosslink());
+        let names = passes.map(|pass| opportunities.get_sites().find_site(&pass).map(|site| &*site.name));
+        assert_eq!(std::collections::BTreeSet::from_iter(names), [Some("East"), Some("West")].into());
     }
 
     #[test]

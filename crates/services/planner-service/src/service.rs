@@ -22,8 +22,8 @@ use orbital_planner::{
     BookingAction, BookingChange, BookingReason, BookingRules, Decision, OpenCommand, Planner, PlannerInput,
     PlannerOptions,
 };
-use orbital_protocol::{Hash, PlanChange, PrincipalId};
-use std::collections::BTreeMap;
+use orbital_protocol::{Hash, NodeId, PlanChange, PrincipalId};
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -57,6 +57,8 @@ struct Service {
     commands: CommandWatcher,
     unlisted_changes: UnlistedChanges,
     urgent_bookings: UrgentBookings,
+    /// The centers whose plan changes this process may lack, since it has never read their log, a mirror or their gateway.
+    unseen_centers: BTreeSet<NodeId>,
     offer_task: Option<tokio::task::JoinHandle<()>>,
 }
 
@@ -81,6 +83,7 @@ pub async fn run_service(config: &PlannerConfig, profile: &ClientProfile) -> any
         commands: CommandWatcher::new(client, ledger.clock.get_time(), UrgentBookings::compute_lookback_ms(&options)),
         unlisted_changes: UnlistedChanges::default(),
         urgent_bookings: UrgentBookings::default(),
+        unseen_centers: profile.validators.iter().map(|validator| validator.center).collect(),
         offer_task: None,
     };
     tracing::info!(instance = config.instance, "started as a standby");
@@ -144,10 +147,20 @@ impl Service {
         // A standby reads the commands too, so that it has them when it takes over.
         let logged = self.commands.read_logs(self.ledger.clock.get_time()).await;
         self.add_logged_changes(logged);
+        self.unseen_centers.retain(|center| self.commands.unread_centers.contains(center));
+        if !self.unseen_centers.is_empty() {
+            let reports = self.ledger.client.fetch_link_reports().await;
+            self.unseen_centers.retain(|center| !matches!(reports.get(center), Some(Some(_))));
+        }
         let plan = self.ledger.read_plan().await?;
         self.record_progress(Duration::ZERO);
         block_in_place(|| self.refresh_inputs(&plan.current));
         let Some(term) = self.follow_lease() else { return Ok(()) };
+        if let Some(center) = self.unseen_centers.first() {
+            anyhow::bail!(
+                "center {center} and its mirrors have not answered since the start; stations would cancel the passes that only it knows"
+            );
+        }
         if let Err(error) = self.unlisted_changes.repeat_changes(&self.ledger, &plan).await {
             tracing::warn!("cannot log the plan changes that the gateways lack: {error:#}");
         }
@@ -168,6 +181,8 @@ impl Service {
         let is_optional =
             |change: &&BookingChange| (change.action, change.reason) == (BookingAction::Book, BookingReason::Rebooking);
         edit.optional_bookings.extend(decision.changes.iter().filter(is_optional).map(|change| change.pass));
+        let is_requested = |pass: &Pass| notices.find_request(pass).is_some_and(|request| request.is_cancellation);
+        edit.requested_cancellations = edit.list_cancellations().into_iter().filter(is_requested).collect();
         let now = self.ledger.clock.get_time();
         let first_start = now.add_ms(self.options.lead_ms);
         edit.revert_bookings(|pass| pass.start < first_start);
@@ -180,7 +195,8 @@ impl Service {
         let registry = &self.ledger.client.get_session().get_head().state.registry;
         let arrival_time = now.add_ms(self.ledger.extend_duration_ms(TRANSIT_MS, MIN_WALL_TRANSIT));
         let scope = RequestScope { now, term, first_start, arrival_time };
-        let result = self.stations.negotiate_edit(&mut edit, scope, registry).await;
+        let record_progress = || self.state.lock().record_progress(&self.ledger, Duration::ZERO);
+        let result = self.stations.negotiate_edit(&mut edit, scope, registry, &record_progress).await;
         self.record_progress(Duration::ZERO);
         self.report.endpoint_errors = self.stations.list_errors();
         result?;

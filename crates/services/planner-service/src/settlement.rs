@@ -13,11 +13,22 @@ pub(crate) struct PlanEdit<'a> {
     decided: Vec<Pass>,
     /// The bookings that only shorten waits, and that the budget has paid for with cancellations.
     pub optional_bookings: BTreeSet<Pass>,
+    /// The passes that operators have asked to cancel.
+    pub requested_cancellations: BTreeSet<Pass>,
 }
 
 impl<'a> PlanEdit<'a> {
     pub fn new(current: &'a ContactPlan, target: ContactPlan, antennas: Antennas, slew_ms: u64) -> Self {
-        Self { current, decided: target.list_passes(), target, antennas, slew_ms, optional_bookings: BTreeSet::new() }
+        let (optional_bookings, requested_cancellations) = Default::default();
+        Self {
+            current,
+            decided: target.list_passes(),
+            target,
+            antennas,
+            slew_ms,
+            optional_bookings,
+            requested_cancellations,
+        }
     }
 
     pub fn list_bookings(&self) -> Vec<Pass> {

@@ -13,9 +13,14 @@ use orbital_contact_plan::{
 use orbital_protocol::{MissionTime, Registry, escape_text};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// For this long, a station that asks for it with `Retry-After` gets the same schedule again. A later cycle would omit the
+/// passes that it has booked so far, and so cancel them.
+const CONTINUATION_TIMEOUT: Duration = Duration::from_secs(180);
+/// A station that asks for a longer delay counts as unreachable.
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// An unchanged schedule is sent again this often, so that a station can withdraw a pass.
 const REPEAT_INTERVAL_MS: u64 = 10 * 60_000;
 /// The service asks a station again this long after its first refusal, unless an operator's request was refused.
@@ -104,14 +109,17 @@ impl Stations {
         });
     }
 
-    /// Afterwards, every booking of `edit` has been accepted. A cancellation holds unless its station has refused it,
-    /// because a later request repeats it. Every pass that a station retains is in the target.
+    /// Afterwards, every booking of `edit` has been accepted. The service's own cancellation holds unless its station has
+    /// refused it, because a later request repeats it. Every pass that a station retains is in the target. `record_progress` is
+    /// called whenever a station continues.
     pub async fn negotiate_edit(
         &mut self,
         edit: &mut PlanEdit<'_>,
         scope: RequestScope,
         registry: &Registry,
+        record_progress: &(dyn Fn() + Sync),
     ) -> anyhow::Result<()> {
+        let deadline = Instant::now() + CONTINUATION_TIMEOUT;
         let mut retained_bookings = BTreeSet::new();
         let mut failed_schedules = BTreeSet::new();
         let mut refused_passes = BTreeSet::new();
@@ -121,10 +129,8 @@ impl Stations {
             if requests.is_empty() {
                 return Ok(());
             }
-            let responses = join_all(
-                requests.iter().map(|request| self.send_schedule(request.schedule, &request.passes, request.scope)),
-            )
-            .await;
+            let responses =
+                join_all(requests.iter().map(|request| self.send_schedule(request, deadline, record_progress))).await;
             for (DueRequest { schedule, scope, passes }, response) in requests.into_iter().zip(responses) {
                 match response {
                     Ok(Objections { refused, mut retained }) => {
@@ -143,6 +149,9 @@ impl Stations {
                 }
             }
             edit.revert_bookings(|pass| refused_passes.contains(pass) || self.is_unreachable(pass));
+            // An operator takes `cancelled` for the station's answer.
+            let requested = edit.requested_cancellations.clone();
+            edit.revert_cancellations(|pass| requested.contains(pass) && self.is_unreachable(pass));
             edit.remove_passes(&refused_passes);
             edit.insert_retained_passes(&retained_bookings, scope.first_start);
         }
@@ -193,9 +202,9 @@ impl Stations {
 
     async fn send_schedule(
         &self,
-        schedule: ScheduleId,
-        passes: &[PassBooking],
-        scope: RequestScope,
+        &DueRequest { schedule, scope, ref passes }: &DueRequest,
+        deadline: Instant,
+        record_progress: &(dyn Fn() + Sync),
     ) -> anyhow::Result<Objections> {
         let endpoint = &self.endpoints[&schedule];
         let convert_booking = |booking: &PassBooking| StationPass {
@@ -208,8 +217,15 @@ impl Stations {
             passes: passes.iter().map(convert_booking).collect(),
         };
         let token = read_token_file(&endpoint.token_file).map_err(|error| anyhow::anyhow!("token_file: {error}"))?;
-        let request = self.http.put(&endpoint.url).bearer_auth(token).header("content-type", "application/json");
-        let mut response = request.body(serde_json::to_vec(&body)?).send().await?;
+        let mut response = loop {
+            let request = self.http.put(&endpoint.url).bearer_auth(&token).header("content-type", "application/json");
+            let response = request.body(serde_json::to_vec(&body)?).send().await?;
+            match find_retry_delay(&response).filter(|delay| Instant::now() + *delay < deadline) {
+                Some(delay) => tokio::time::sleep(delay).await,
+                None => break response,
+            }
+            record_progress();
+        };
         let mut bytes = Vec::new();
         while let Some(chunk) = response.chunk().await? {
             ensure!(bytes.len() + chunk.len() <= MAX_SCHEDULE_BYTES, "the response exceeds {MAX_SCHEDULE_BYTES} bytes");
@@ -242,6 +258,12 @@ impl Stations {
     }
 }
 
+fn find_retry_delay(response: &reqwest::Response) -> Option<Duration> {
+    let seconds: u64 = response.headers().get(reqwest::header::RETRY_AFTER)?.to_str().ok()?.parse().ok()?;
+    let delay = Duration::from_secs(seconds.max(1));
+    (response.status() == reqwest::StatusCode::SERVICE_UNAVAILABLE && delay <= MAX_RETRY_DELAY).then_some(delay)
+}
+
 fn sanitize_text(text: &str) -> String {
     escape_text(&truncate_text(text.trim(), MAX_ERROR_BYTES))
 }
@@ -260,6 +282,7 @@ fn parse_url(endpoint: &BookingEndpoint) -> anyhow::Result<reqwest::Url> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use axum::http::StatusCode;
     use orbital_fixtures::TestFleet;
     use orbital_protocol::{FleetSpec, NodeId};
     use serde_json::{Value, json};
@@ -286,20 +309,55 @@ mod tests {
         json!(Vec::from_iter(bookings.iter().map(create_refusal)))
     }
 
-    /// Returns the passes that remain of `plan` if station 1001 gives `answer` to every request.
-    async fn negotiate_plan(plan: &[PassBooking], answer: Value) -> (Vec<PassBooking>, Stations) {
+    async fn start_station(router: axum::Router) -> (Stations, tempfile::NamedTempFile) {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let token_file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&token_file, "0123456789abcdef0123456789abcdef").unwrap();
         let url = format!("http://{}/", listener.local_addr().unwrap());
         let endpoint = BookingEndpoint { url, token_file: token_file.path().into(), allows_plain_http: false };
-        let router = axum::Router::new().fallback(async move |_: String| answer.to_string());
         tokio::spawn(axum::serve(listener, router).into_future());
-        let mut stations = Stations::new([(ScheduleId::Station(NodeId(1001)), endpoint)].into(), UTC).unwrap();
+        (Stations::new([(ScheduleId::Station(NodeId(1001)), endpoint)].into(), UTC).unwrap(), token_file)
+    }
+
+    async fn negotiate_edit(stations: &mut Stations, edit: &mut PlanEdit<'_>) {
+        let registry = TestFleet::create_stand_in(&FleetSpec::new(4, 2)).genesis.registry;
+        stations.negotiate_edit(edit, SCOPE, &registry, &|| {}).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn keep_bookings_of_station_that_needs_several_requests() {
+        let request_count = std::sync::Arc::new(std::sync::atomic::AtomicU32::new(0));
+        let send_answer = async move |_: String| {
+            let is_complete = request_count.fetch_add(1, std::sync::atomic::Ordering::Relaxed) > 0;
+            let status = if is_complete { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
+            (status, [("retry-after", "1")], "{}")
+        };
+        let (mut stations, _token_file) = start_station(axum::Router::new().fallback(send_answer)).await;
+        let (current, target) = (ContactPlan::default(), ContactPlan::from_bookings([create_booking(5000, 1001)]));
+        let mut edit = PlanEdit::new(&current, target.clone(), Default::default(), 60_000);
+        negotiate_edit(&mut stations, &mut edit).await;
+        assert_eq!((edit.target, stations.list_errors()), (target, Vec::new()));
+    }
+
+    #[tokio::test]
+    async fn keep_pass_whose_requested_cancellation_has_no_answer() {
+        let router = axum::Router::new().fallback(async |_: String| StatusCode::SERVICE_UNAVAILABLE);
+        let (mut stations, _token_file) = start_station(router).await;
+        let bookings = [5000, 9000].map(|start_s| create_booking(start_s, 1001));
+        let current = ContactPlan::from_bookings(bookings);
+        let mut edit = PlanEdit::new(&current, ContactPlan::default(), Default::default(), 60_000);
+        edit.requested_cancellations.insert(bookings[0].pass);
+        negotiate_edit(&mut stations, &mut edit).await;
+        assert_eq!(edit.target.list_bookings(), bookings[..1]);
+    }
+
+    /// Returns the passes that remain of `plan` if station 1001 gives `answer` to every request.
+    async fn negotiate_plan(plan: &[PassBooking], answer: Value) -> (Vec<PassBooking>, Stations) {
+        let router = axum::Router::new().fallback(async move |_: String| answer.to_string());
+        let (mut stations, _token_file) = start_station(router).await;
         let current = &ContactPlan::from_bookings(plan.iter().copied());
         let mut edit = PlanEdit::new(current, current.clone(), Default::default(), 60_000);
-        let registry = TestFleet::create_stand_in(&FleetSpec::new(4, 2)).genesis.registry;
-        stations.negotiate_edit(&mut edit, SCOPE, &registry).await.unwrap();
+        negotiate_edit(&mut stations, &mut edit).await;
         assert_eq!(stations.list_errors(), []);
         (edit.target.list_bookings(), stations)
     }
