@@ -178,7 +178,15 @@ impl SharedSubmitter {
         let prefix = route.get_submitter().get_stream_prefix().expect("a route's submitter is tagged");
         let mut attempt = Attempt { start, numbers, stream_tag: prefix.tag, stream_instance: Some(prefix.instance) };
         let ((), change) = self.outbox.update_contents(|contents| contents.set_attempt(attempt.clone()));
-        self.outbox.wait_until_durable(change).await?;
+        let stage = self.outbox.read_state(|state| state.stages.get(&attempt.numbers.start).copied());
+        if !self.outbox.wait_for_timely_sync(change).await? && stage == Some(Stage::Pending) {
+            // Only copies may be sent without a durable attempt.
+            self.outbox.update_contents(|contents| {
+                contents.mark_as_copies(&attempt.numbers);
+                contents.set_attempt(Attempt { numbers: 0..0, ..attempt });
+            });
+            return Ok(());
+        }
         let Some(_sequence_lock) = route.lock_sequence().await else { return Ok(()) };
         let submitter = route.get_submitter();
         let mut results = Vec::new();

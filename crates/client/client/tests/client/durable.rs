@@ -7,7 +7,10 @@ use orbital_client::{
 };
 use orbital_net::ledger::{ClientMessage, Request, Response};
 use orbital_protocol::*;
+use orbital_storage::disk::{Caching, Disk, DiskFile, SystemDisk};
+use std::io;
 use std::ops::Range;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -477,4 +480,77 @@ async fn log_full_submissions_of_copies_once_after_restart() {
     fixture.fleet.update_validators(OTHER_CENTER, 1..=7, |validator| validator.behavior = None);
     limit_time(fixture.open_submitter(TIMEOUT).get_outbox().wait_until_acknowledged()).await.unwrap();
     assert!(fixture.list_digests(OTHER_LOG) == entries);
+}
+
+/// Blocks every write while its lock is held for writing.
+#[derive(Clone, Default)]
+struct StallingDisk(Arc<tokio::sync::RwLock<()>>);
+
+struct StallingFile(Box<dyn DiskFile>, StallingDisk);
+
+impl Disk for StallingDisk {
+    fn open_file(&self, path: &Path, caching: Caching, create: bool) -> io::Result<Box<dyn DiskFile>> {
+        Ok(Box::new(StallingFile(SystemDisk.open_file(path, caching, create)?, self.clone())))
+    }
+
+    fn rename_file(&self, from: &Path, to: &Path) -> io::Result<()> {
+        SystemDisk.rename_file(from, to)
+    }
+
+    fn remove_file(&self, path: &Path) -> io::Result<()> {
+        SystemDisk.remove_file(path)
+    }
+
+    fn create_directory(&self, path: &Path) -> io::Result<()> {
+        SystemDisk.create_directory(path)
+    }
+
+    fn sync_directory(&self, path: &Path) -> io::Result<()> {
+        SystemDisk.sync_directory(path)
+    }
+}
+
+impl DiskFile for StallingFile {
+    fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        self.0.read_at(offset, length)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        drop(futures::executor::block_on(self.1.0.read()));
+        self.0.write_at(offset, bytes)
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        self.0.get_length()
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.0.set_length(length)
+    }
+
+    fn sync_data(&self) -> io::Result<()> {
+        self.0.sync_data()
+    }
+}
+
+#[tokio::test]
+async fn log_each_entry_once_before_it_counts_as_safe_while_the_disk_stalls() {
+    let (fixture, disk) = (Fixture::start_fleet(), StallingDisk::default());
+    let outbox =
+        Outbox::open_on_disk(Arc::new(disk.clone()), fixture.directory.path(), OutboxLimits::UNLIMITED).unwrap();
+    let submitter = fixture.client.open_durable_submitter(CENTER, outbox, DurableOptions::default());
+    let outbox = submitter.get_outbox();
+    let stall = disk.0.write().await;
+    outbox.update_contents(|contents| contents.set_sync_timeout(Duration::from_millis(50)));
+    for tag in 0..3 {
+        let number =
+            outbox.update_contents(|contents| contents.append_entry(create_entries([tag]).remove(0))).0.unwrap();
+        limit_time(outbox.wait_until_entry_safe(number)).await.unwrap();
+        assert_eq!(fixture.list_digests(LOG), create_entries(0..=tag));
+    }
+    drop(stall);
+    log_entries(&submitter, 3..5).await;
+    submitter.close_submitter().await;
+    log_entries(&fixture.open_submitter(TIMEOUT), 5..6).await;
+    assert_eq!(fixture.list_digests(LOG), create_entries(0..6));
 }

@@ -107,7 +107,7 @@ struct SharedOutbox {
     contents: Mutex<OutboxContents>,
     commit_requested: Condvar,
     flush_requested: Condvar,
-    /// Notified after each commit, and of a failure.
+    /// Notified after each commit, of a failure, and of each change while a sync is overdue.
     committed: Notify,
     cached_segment: Mutex<Chunks>,
 }
@@ -136,6 +136,9 @@ pub struct OutboxContents {
     failure: Option<OutboxError>,
     is_closing: bool,
     is_late: bool,
+    sync_timeout: Option<Duration>,
+    /// The newest change whose sync has exceeded that.
+    overdue_change: ChangeNumber,
 }
 
 impl OutboxContents {
@@ -208,6 +211,22 @@ impl OutboxContents {
         self.is_late = true;
     }
 
+    /// Lets the submitter send entries whose sync has taken `timeout`, until the outbox is closed. It marks them as copies, since
+    /// the next run may not know of that submission, and log them again.
+    pub fn set_sync_timeout(&mut self, timeout: Duration) {
+        self.sync_timeout = Some(timeout);
+    }
+
+    fn is_sync_overdue(&self) -> bool {
+        self.durable_change < self.overdue_change
+    }
+
+    pub(super) fn mark_as_copies(&mut self, numbers: &Range<u64>) {
+        if self.state.stages.get(&numbers.start) == Some(&Stage::Pending) {
+            self.set_stage(numbers.clone(), Some(Stage::Requeued { max_time: MissionTime::MAX }));
+        }
+    }
+
     pub(super) fn set_stage(&mut self, numbers: Range<u64>, stage: Option<Stage>) {
         assert!(numbers.end <= self.state.next_number, "entries {numbers:?} have not been appended");
         if !numbers.is_empty() {
@@ -253,6 +272,9 @@ impl Outbox {
         let result = update(&mut contents);
         contents.last_change.0 += 1;
         self.shared.commit_requested.notify_one();
+        if contents.is_sync_overdue() {
+            self.shared.committed.notify_waiters();
+        }
         (result, contents.last_change)
     }
 
@@ -274,6 +296,29 @@ impl Outbox {
 
     pub async fn wait_until_durable(&self, change: ChangeNumber) -> Result<(), OutboxError> {
         self.wait_for_value(|contents| (contents.durable_change >= change).then_some(())).await
+    }
+
+    /// Waits until entry `number` is synced or has a receipt, so that no crash of this process loses it.
+    pub async fn wait_until_entry_safe(&self, number: u64) -> Result<(), OutboxError> {
+        self.wait_for_value(|contents| {
+            let is_safe =
+                number < contents.durable_number || !contents.state.stages.get(&number).is_some_and(Stage::is_pending);
+            is_safe.then_some(())
+        })
+        .await
+    }
+
+    /// Returns whether `change` has become durable within the sync timeout. While a sync is overdue, it does not wait.
+    pub(super) async fn wait_for_timely_sync(&self, change: ChangeNumber) -> Result<bool, OutboxError> {
+        let timeout = self.shared.contents.lock().sync_timeout.unwrap_or(Duration::MAX);
+        let find_result = |contents: &OutboxContents| {
+            let is_durable = contents.durable_change >= change;
+            (is_durable || contents.is_sync_overdue()).then_some(is_durable)
+        };
+        tokio::time::timeout(timeout, self.wait_for_value(find_result)).await.unwrap_or_else(|_| {
+            self.shared.contents.lock().overdue_change = change;
+            Ok(false)
+        })
     }
 
     /// Releases and returns the pending entries that no synced commit holds, and returns the last durable change. It is
@@ -333,7 +378,14 @@ impl Outbox {
     }
 
     pub(super) async fn wait_for_pending(&self) -> Result<Range<u64>, OutboxError> {
-        self.wait_for_value(|contents| contents.state.find_pending()).await
+        loop {
+            // An entry is noticed at its commit, which a stalled disk never makes.
+            let timeout = self.shared.contents.lock().sync_timeout.unwrap_or(Duration::MAX);
+            let pending = self.wait_for_value(|contents| contents.state.find_pending());
+            if let Ok(result) = tokio::time::timeout(timeout, pending).await {
+                return result;
+            }
+        }
     }
 
     async fn wait_for_value<T>(&self, find_value: impl Fn(&OutboxContents) -> Option<T>) -> Result<T, OutboxError> {
@@ -351,12 +403,12 @@ impl Outbox {
         }
     }
 
-    /// Requeues the pending entries `numbers` of a late outbox. That changes their submissions, so an attempt at the same
-    /// center must be settled first. The commit of the next attempt includes the change.
+    /// Requeues the pending entries `numbers` of a late outbox, or of one whose sync is overdue. That changes their submissions,
+    /// so an attempt at the same center must be settled first. The commit of the next attempt includes the change.
     pub(super) fn requeue_if_late(&self, numbers: &Range<u64>) {
         let mut contents = self.shared.contents.lock();
-        if contents.is_late && contents.state.stages.get(&numbers.start) == Some(&Stage::Pending) {
-            contents.set_stage(numbers.clone(), Some(Stage::Requeued { max_time: MissionTime::MAX }));
+        if contents.is_late || contents.is_sync_overdue() {
+            contents.mark_as_copies(numbers);
         }
     }
 

@@ -16,12 +16,21 @@ use tokio::sync::Notify;
 impl Outbox {
     /// Opens or creates the outbox at `path`, and locks it.
     pub fn open_directory(path: &Path, limits: OutboxLimits) -> Result<Self, OutboxError> {
+        Self::open_on_disk(Arc::new(orbital_storage::disk::SystemDisk), path, limits)
+    }
+
+    /// Like [`Self::open_directory`], with the write-ahead log on `disk`.
+    pub fn open_on_disk(
+        disk: Arc<dyn orbital_storage::disk::Disk>,
+        path: &Path,
+        limits: OutboxLimits,
+    ) -> Result<Self, OutboxError> {
         let convert_error = |error| match error {
             StorageError::Locked { path } => OutboxError::Locked(path),
             error => OutboxError::from_cause(path, error),
         };
         let lock = DirectoryLock::acquire(path).map_err(convert_error)?;
-        let directory = Directory::open(path).map_err(convert_error)?;
+        let directory = Directory::open_on_disk(disk, path).map_err(convert_error)?;
         let (wal, recovery) = Wal::open(&directory, WAL_OPTIONS).map_err(convert_error)?;
         let (state, unflushed_entries) = recover_state(path, &recovery.records)?;
         let contents = OutboxContents {
