@@ -22,4 +22,6 @@ A repeated burn needs its approvals again. The gate stores each open packet, and
 
 **Wrong guess.** I first exempted recovery commands. But "burn, transmitter off, transmitter on" would then end with the transmitter off.
 
+**Later changes.** See [a cancelled packet ran](bug-cancelled-packet-is-repeated.md) and [a packet overtook its burn](bug-port-loses-order.md).
+
 **Tests.** `run_commands_of_a_port_in_the_order_sent_across_a_crash_of_the_gate` and `run_each_uncancelled_command_once_after_the_cancellation_of_a_burn`.

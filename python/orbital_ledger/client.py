@@ -302,8 +302,27 @@ class Client:
         """Log a cancellation and return its identifier. It holds only once the outcome is "cancelled".
 
         If this principal may not cancel the command alone, the cancellation awaits the same call by an approver.
+        A mission gate's packet is cancelled under its newest identifier.
         """
-        action, report, target = self._prepare_request(command_id, "cancel")
+        while True:
+            action, report, target = self._prepare_request(self._find_newest_repetition(command_id), "cancel")
+            command_id = compute_command_id(target)
+            cancellation_id = self._log_cancellation(command_id, action, report, target)
+            # The gate signs a repetition unless it has seen the cancellation, so one of the two sees the other.
+            if target["predecessor"] is None or self._find_newest_repetition(command_id) == command_id:
+                return cancellation_id
+
+    def _find_newest_repetition(self, command_id: str) -> str:
+        while (repetition_id := self._fetch_report(command_id).get("repeated_as")) is not None:
+            command = _extract_command(
+                self._fetch_command(repetition_id, self._fetch_report(repetition_id)), repetition_id
+            )
+            is_expected = command["order"].get("reason", "").startswith(f"replaces {command_id}")
+            require(is_expected, f"command {repetition_id} does not repeat command {command_id}")
+            command_id = repetition_id
+        return command_id
+
+    def _log_cancellation(self, command_id: str, action: Json, report: Json, target: Json) -> str:
         path = f"commands/{command_id}/cancellations"
         if action["request"] is not None or action["effect"] != "cancel":
             return self._submit_request(path, action, _create_cancellation(target))

@@ -695,6 +695,49 @@ fn run_each_uncancelled_command_once_after_the_cancellation_of_a_burn() {
 }
 
 #[test]
+fn stop_packet_under_any_of_its_identifiers() {
+    let cluster = TestCluster::start_cluster(ALL_NODES);
+    let [blocked, repeated, last] = [1, 2, 3].map(create_packet);
+    let [first_burn, second_burn] = [1, 2].map(|tag| create_telecommand_packet(BURN_APID, &[tag]).unwrap());
+    let gate = TestGate::start_gate(&cluster);
+    gate.send_packets(&[&first_burn, &blocked, &second_burn, &repeated, &last]);
+    let events = gate.wait_for_logged_commands(5);
+    let read_status = |index: usize| cluster.run_json(&format!("command status {}", get_id(&events[index])));
+    let cancel_command = |index: usize| cluster.run_json(&format!("command cancel {} --wait", get_id(&events[index])));
+    gate.end_gate(Signal::TERM);
+    cancel_command(0);
+    assert!(wait_until(TIMEOUT, || read_status(1)["stage"] == "predecessor-failed"));
+    assert!(!read_status(1).to_string().contains("never will"));
+    assert_eq!(cancel_command(1)["result"], "cancelled");
+    let gate = TestGate::start_gate(&cluster);
+    let repetitions = gate.wait_for_logged_commands(3);
+    assert_eq!(read_status(3)["repeated_as"], repetitions[1]["id"]);
+    for index in [3, 2] {
+        assert_eq!(cancel_command(index)["result"], "cancelled");
+    }
+    assert_executions(&cluster, &[&last]);
+}
+
+#[test]
+fn run_successor_after_the_replacement_of_its_burn() {
+    let cluster = TestCluster::start_cluster(ALL_NODES);
+    let [burn, changed_burn] = [1, 2].map(|tag| create_telecommand_packet(BURN_APID, &[tag]).unwrap());
+    let heater_off = create_packet(1);
+    let gate = TestGate::start_gate(&cluster);
+    gate.send_packets(&[&burn, &heater_off]);
+    let burn_id = get_id(&gate.wait_for_logged_commands(2)[0]).to_owned();
+    let options = format!("--satellite 1 --packet {} --replaces {burn_id}", hex::encode(&changed_burn));
+    let replacement = cluster.run_json(&format!("command issue {options}"));
+    get_stdout(cluster.run_client(&format!("command cancel {burn_id} --wait")));
+    // The gate would issue the successor again within seconds.
+    assert!(!wait_until(Duration::from_secs(5), || select_events(&read_events(&gate.output_path), "command-logged")
+        .len()
+        > 2));
+    get_stdout(cluster.run_client(&format!("command approve {} --as operator-2", get_id(&replacement))));
+    assert_executions(&cluster, &[&changed_burn, &heater_off]);
+}
+
+#[test]
 fn run_command_behind_a_burn_whose_window_ends_without_approval() {
     let cluster = TestCluster::create_with_passes(1);
     get_stdout(cluster.run_orbital(&format!("cluster up --only {ALL_NODES}")));

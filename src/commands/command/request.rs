@@ -15,7 +15,15 @@ pub async fn cancel_command(
     is_single: bool,
 ) -> anyhow::Result<()> {
     require_signer_role(session)?;
-    let report = session.client.get_command_report(session.center, id).await?;
+    let fetch_newest_report = async |id| {
+        let report = session.client.get_command_report(session.center, id).await?;
+        session.client.find_newest_repetition(session.center, report).await
+    };
+    let report = fetch_newest_report(id).await?;
+    if report.id != id {
+        eprintln!("note: its mission gate has issued the packet of command {id} again, as command {}", report.id);
+    }
+    let id = report.id;
     if report.get_terminal_outcome() == Some(OutcomeKind::Cancelled) {
         let remaining = RemainingCommands::fetch_commands(session, &report, is_single).await?;
         return remaining.print_result(
@@ -33,10 +41,17 @@ pub async fn cancel_command(
     let instruction =
         format!("you did not sign this hazardous command, so an approver must also run `orbital command cancel {id}`");
     let describe_failure = || describe_unread_status("cancellation", cancellation);
-    let mut stage = follow_request(session, cancellation, wait, &instruction).await.with_context(describe_failure)?;
+    // The satellite has ended a blocked packet already, and the logged cancellation prevents its repetition.
+    let is_stopped = report.is_blocked_packet()
+        && (fetch_newest_report(id).await)
+            .is_ok_and(|newest| newest.is_blocked_packet() && newest.has_had_cancellation());
+    let mut stage = match is_stopped {
+        true => CommandStage::Reported(OutcomeKind::Executed),
+        false => follow_request(session, cancellation, wait, &instruction).await.with_context(describe_failure)?,
+    };
     let needs_new_report = wait && (report.group.is_some() || !matches!(stage, CommandStage::Reported(_)));
     let report = match needs_new_report {
-        true => session.client.get_command_report(session.center, id).await.with_context(describe_failure)?,
+        true => fetch_newest_report(id).await.with_context(describe_failure)?,
         false => report,
     };
     // The command can end before the satellite answers this cancellation, for example by another one.

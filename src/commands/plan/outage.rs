@@ -7,7 +7,7 @@ use crate::commands::client_session::{ClientArguments, ClientSession};
 use anyhow::Context;
 use orbital_contact_plan::{FleetPlan, NodePeriod, Notice, NoticeSummary, ServiceState};
 use orbital_orders::{TimeArgument, parse_time};
-use orbital_protocol::Role;
+use orbital_protocol::{MissionTime, NodeId, Role};
 use std::time::Duration;
 
 /// Declare a station or satellite unavailable. The planner service moves its passes. Needs the planner role.
@@ -25,7 +25,7 @@ pub struct Arguments {
     /// The length instead of the end, as in 12h.
     #[arg(long, value_parser = orbital_contact_plan::parse_duration, group = "period", conflicts_with = "to")]
     duration: Option<Duration>,
-    /// Declare the node available in the period instead [default end: that of its last outage].
+    /// Declare the node available in the period instead [default end: that of its current or next outage].
     #[arg(long, group = "period")]
     withdraw: bool,
     /// The whole center is unavailable: clients also use other centers, and its alerts stay quiet.
@@ -55,8 +55,7 @@ async fn declare_outage(session: &ClientSession, arguments: &Arguments) -> anyho
         (Some(time), _) => resolve_time(time)?,
         (None, Some(duration)) => start + duration,
         (None, None) => {
-            let last = summary.outages.iter().rfind(|outage| outage.node == node);
-            last.with_context(|| format!("node {node} has no declared outage"))?.end
+            find_outage_end(&summary, node, start).with_context(|| format!("node {node} has no declared outage"))?
         }
     };
     let period = NodePeriod { node, start, end };
@@ -85,6 +84,15 @@ async fn declare_outage(session: &ClientSession, arguments: &Arguments) -> anyho
         .print_result(&result, format!("{verb}: {outage}, in which {pass_count} of its passes are booked.\n{effect}"))
 }
 
+/// Returns the end of the outage of `node` that is current at `start`, or else next. Maintenance that starts later is no part of it.
+fn find_outage_end(summary: &NoticeSummary, node: NodeId, start: MissionTime) -> Option<MissionTime> {
+    let mut outages = summary.outages.iter().filter(|outage| outage.node == node && outage.end > start);
+    let first = outages.next()?;
+    let end = outages.fold(first.end, |end, outage| if outage.start == end { outage.end } else { end });
+    let is_later = |period: &&NodePeriod| period.node == node && period.start > first.start.max(start);
+    Some(summary.maintenance.iter().find(is_later).map_or(end, |period| period.start.min(end)))
+}
+
 pub(super) async fn log_notices(session: &ClientSession, plan: &FleetPlan, notices: &[Notice]) -> anyhow::Result<()> {
     let planner = session.client.get_principal()?;
     plan.check_notice_count(planner, notices.len())?;
@@ -92,4 +100,21 @@ pub(super) async fn log_notices(session: &ClientSession, plan: &FleetPlan, notic
     let changes =
         Vec::from_iter(notices.iter().map(|notice| notice.create_change(planner, plan.get_base_digest(), now)));
     Ok(session.client.log_plan_changes(session.center, &changes).await?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn withdraw_no_later_outage_or_maintenance_by_default() {
+        let node = NodeId(1002);
+        let create_period = |(start, end)| NodePeriod { node, start: MissionTime(start), end: MissionTime(end) };
+        let mut summary = NoticeSummary::default();
+        summary.outages = [(0, 6), (6, 12), (30, 40), (40, 46), (72, 78)].map(create_period).into();
+        summary.maintenance = [(40, 46), (72, 78)].map(create_period).into();
+        let ends =
+            [1, 20, 41, 50, 80].map(|start| find_outage_end(&summary, node, MissionTime(start)).map(|end| end.0));
+        assert_eq!(ends, [Some(12), Some(40), Some(46), Some(78), None]);
+    }
 }

@@ -99,9 +99,9 @@ impl CommandOrder {
         self.list_rivals().iter().map(|rival| rival.runnable_from).min()
     }
 
-    /// Lists the commands under which an index finds this order: those that it cancels or confirms, and its group.
+    /// Lists the commands under which an index finds this order: those that it cancels, confirms or repeats, and its group.
     pub fn list_related_ids(&self) -> Vec<CommandId> {
-        self.list_target_ids().into_iter().chain(self.get_group_id()).collect()
+        self.list_target_ids().into_iter().chain(self.get_group_id()).chain(self.get_repeated_id()).collect()
     }
 
     /// Returns the order that selects `choice` in the group of `first`, or with `None` ends every member. It has this order's window.

@@ -58,6 +58,7 @@ mod proof;
 mod readmission;
 mod registry;
 mod registry_history;
+mod repetition;
 mod retirement;
 mod ruling;
 mod sequence;

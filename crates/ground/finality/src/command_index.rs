@@ -263,6 +263,10 @@ impl CommandIndex {
             let variant = compute_variant(&id);
             self.fill_slot(Slot { command: compute_fingerprint(&group), kind, owner: author.0, variant }, index);
         }
+        if let Some(key) = order.get_repeated_id().map(CommandOrder::derive_repetition_key) {
+            let (command, variant) = (compute_fingerprint(&key), compute_variant(&id));
+            self.fill_slot(Slot { command, kind: SlotKind::Request, owner: author.0, variant }, index);
+        }
         for target in order.list_target_ids() {
             let kind = if is_authorized() { SlotKind::AuthorizedRequest } else { SlotKind::Request };
             let variant = compute_variant(&(id, slot.variant));

@@ -132,6 +132,7 @@ impl From<CommandRefusal> for ApiError {
             CommandRefusal::AlreadyApproved { .. }
             | CommandRefusal::CancellationRequested { .. }
             | CommandRefusal::Conflict { .. }
+            | CommandRefusal::Repeated { .. }
             | CommandRefusal::ConflictsUnknown { .. }
             | CommandRefusal::Orphaned { .. } => create_conflict(refusal.get_reason()),
             _ => Self::from_invalid_request(&refusal),

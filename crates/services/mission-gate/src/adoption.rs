@@ -6,8 +6,9 @@ use crate::command_finality::follow_logged_commands;
 use crate::drops::DropReporter;
 use crate::failures::FailureCounter;
 use crate::issuer::CommandIssuer;
+use crate::port_ledger::ClientLedger;
 use crate::queue::{Queue, QueueState};
-use crate::queue_selection::QueueScanner;
+use crate::queue_selection::{QueueScanner, wait_for_owner};
 use crate::sequence::SequenceFollower;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -60,6 +61,7 @@ impl QueueAdopter<'_> {
     }
 
     /// Returns once everything in `queue` is root-final or reported, and no command is open. After the stop, a receipt is enough.
+    /// Leaves it at once, as a crash would, to a gate with its ports.
     async fn finish_queue(&self, queue: Queue) -> Result<(), OutboxError> {
         let Self { client, clock, report_event, log_event, sign_hazardous_commands, .. } = *self;
         queue.outbox.update_contents(|contents| contents.declare_late());
@@ -75,7 +77,8 @@ impl QueueAdopter<'_> {
                 queue.update_state(|update| update.state.is_closed = true);
                 std::future::pending::<Infallible>().await
             };
-            let follower = SequenceFollower { client, queue: &queue, clock, log_event };
+            let ledger = ClientLedger { client, submitter: &submitter, clock, sign_hazardous_commands };
+            let follower = SequenceFollower::new(&ledger, &queue, report_event, log_event);
             tokio::select! {
                 result = issuer.issue_commands(queue.read_state(|state| state.commands.len())) => result?,
                 never = close_queue => match never {},
@@ -98,6 +101,7 @@ impl QueueAdopter<'_> {
         let drops = DropReporter::new(&queue, report_event);
         tokio::select! {
             biased;
+            () = wait_for_owner(&queue.path) => Ok(()),
             result = log_submitter_events => result,
             never = drops.follow_drops() => match never {},
             never = follow_logged_commands(client, &queue, self.log_event) => match never {},

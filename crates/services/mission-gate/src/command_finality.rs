@@ -1,7 +1,7 @@
 //! Follows the telecommands that have a receipt to root finality, and reports those that do not reach it.
 
 use crate::GateEvent;
-use crate::queue::Queue;
+use crate::queue::{Queue, QueuedCommand};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_client::{Client, EntryLocation, FinalityObserver};
 use orbital_protocol::{CommandId, Hash, NodeId};
@@ -21,6 +21,11 @@ pub(crate) struct LoggedCommand {
 }
 
 impl LoggedCommand {
+    pub fn new(command: &QueuedCommand, location: EntryLocation, leaf_hash: Hash) -> Self {
+        let (id, satellite) = (command.order.compute_id(), command.order.satellite);
+        Self { id, satellite, packet_digest: command.compute_packet_digest(), location, leaf_hash }
+    }
+
     pub fn describe_missing_proof(&self, reason: String) -> GateEvent {
         let Self { id, satellite, packet_digest, location, .. } = *self;
         GateEvent::CommandUnproven { id, satellite, packet_digest, location, reason }

@@ -7,9 +7,12 @@ use crate::drops::DropReporter;
 use crate::forwarder::Forwarder;
 use crate::input::{Framing, Input, READ_TIMEOUT_AFTER_STOP};
 use crate::issuer::CommandIssuer;
+use crate::open_commands::OpenRole;
+use crate::port_ledger::ClientLedger;
 use crate::port_losses::LossMonitor;
-use crate::queue::{Queue, QueueState, QueuedCommand, UNSUBMITTED_EPOCH};
-use crate::queue_selection::open_unlocked_queue;
+use crate::queue::{PushedEntry, Queue, QueueState, QueuedCommand, UNSUBMITTED_EPOCH};
+use crate::queue_ports::{QueuePorts, format_port_name};
+use crate::queue_selection::open_own_queue;
 use crate::salvage::salvage_unsynced_input;
 use crate::sequence::{SequenceFollower, SequenceMember};
 use crate::stream::{Arrival, Rejection, StreamKind};
@@ -20,7 +23,7 @@ use bytes::Bytes;
 use futures::future::maybe_done;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use orbital_client::{ChangeNumber, Client, DurableEvent, DurableSubmitter, OrderOptions, OutboxLimits};
+use orbital_client::{Client, DurableEvent, DurableSubmitter, OrderOptions, OutboxLimits};
 use orbital_config::MissionClock;
 use orbital_protocol::{CommandAction, Entry, Hash, LogId, NodeId, Role};
 use std::cell::Cell;
@@ -30,16 +33,14 @@ use std::num::{NonZeroU32, NonZeroU64};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-/// Telemetry packets per port that wait for the sync of their digests. While the disk stalls, a port passes on this many
-/// per `MAX_FORWARD_DELAY`, which must exceed a center's load.
-const FORWARD_QUEUE_LENGTH: usize = 8192;
-/// How long a packet waits for the sync of its digest.
-const MAX_FORWARD_DELAY: Duration = Duration::from_millis(250);
-/// How long a TCP sender of telemetry waits for a disk that frees no memory, before its packets get no digest.
-const DISK_STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// Telemetry packets per port that wait for their digests. While the disk stalls, a port passes on this many per round trip to
+/// the center.
+const FORWARD_QUEUE_LENGTH: usize = 32_768;
+/// After a sync has taken this long, digests are submitted without one, so that their packets can be passed on.
+const SYNC_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a gate that is told to stop waits for its TCP consumers, and then for the receipts of its queue.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long the gate waits for the current root head before it opens its ports without it.
@@ -89,12 +90,13 @@ impl MissionGate {
             Ok(Ok(_)) => check_registry(&config, client)?,
             _ => tracing::warn!(%center, "the center does not answer yet; the gate passes on and queues its input"),
         }
+        let queue_ports = QueuePorts::from_config(&config);
         let yamcs = config.yamcs.map(YamcsApi::new).transpose()?;
         let mut command_ports = Vec::new();
         let mut telemetry_ports = Vec::new();
         for mut port in config.command_ports {
             let input = Input::bind_input(port.input, &port.allowed_hosts).await?;
-            let member = SequenceMember { port: format!("{} {}", port.satellite, port.input), replaces: None };
+            let member = SequenceMember { port: format_port_name(port.satellite, port.input), replaces: None };
             let sequence = (!port.unordered).then_some(member);
             port.input = input.get_endpoint()?;
             command_ports.push((port, input, sequence));
@@ -114,7 +116,7 @@ impl MissionGate {
         let mut limits = OutboxLimits::default();
         limits.max_disk_bytes = config.max_queue_bytes.map_or(limits.max_disk_bytes, NonZeroU64::get);
         let yamcs_instance = yamcs.as_ref().map(|api| &*api.config.instance);
-        let (queue, unclaimed_queues) = open_unlocked_queue(&queue_directory, center, yamcs_instance, limits)
+        let (queue, unclaimed_queues) = open_own_queue(&queue_directory, center, &queue_ports, yamcs_instance, limits)
             .await
             .with_context(|| format!("cannot open the queue in {}", queue_directory.display()))?;
         Ok(Self {
@@ -153,6 +155,7 @@ impl MissionGate {
         shutdown: impl Future<Output = ()>,
         report_event: &dyn Fn(&GateEvent),
     ) -> anyhow::Result<()> {
+        self.queue.outbox.update_contents(|contents| contents.set_sync_timeout(SYNC_TIMEOUT));
         let submitter = self.queue.open_submitter(&self.client, self.center, report_event);
         self.queue.update_state(|update| update.state.status.is_running = true);
         let log_event = |event: &GateEvent| {
@@ -231,7 +234,8 @@ impl MissionGate {
         let issue_commands = async {
             drop(submitter.lock_route().await);
             has_recovered.set(true);
-            let follower = SequenceFollower { client, queue: &self.queue, clock, log_event };
+            let ledger = ClientLedger { client, submitter, clock, sign_hazardous_commands };
+            let follower = SequenceFollower::new(&ledger, &self.queue, report_event, log_event);
             tokio::select! {
                 result = issuer.issue_commands(recovered_count) => result,
                 never = follower.follow_sequences() => match never {},
@@ -282,8 +286,19 @@ impl MissionGate {
         };
         let ports = &self.get_config().command_ports;
         let create_command = &|packet| self.create_command(packet);
-        let scanner =
-            HistoryScanner { api, client, clock, queue, inbox, ports, start_instant, create_command, log_event };
+        let has_capacity = &|port_index| queue.read_state(|state| self.has_port_capacity(state, port_index));
+        let scanner = HistoryScanner {
+            api,
+            client,
+            clock,
+            queue,
+            inbox,
+            ports,
+            start_instant,
+            create_command,
+            has_capacity,
+            log_event,
+        };
         tokio::select! {
             never = scanner.follow_history() => never,
             never = report_progress(api, client, clock, queue) => never,
@@ -349,8 +364,16 @@ impl MissionGate {
         let registry = &self.client.get_session().get_head().state.registry;
         let is_routine_only = !order.needs_two_signers(registry) && !self.sign_hazardous_commands;
         order.set_routine_only(is_routine_only, registry.get_format());
+        if sequence.is_some() {
+            order.mark_repeatable();
+        }
         let log = LogId { center: self.center, epoch: UNSUBMITTED_EPOCH };
-        QueuedCommand { order, source, log, is_classified: true, sequence: sequence.clone(), yamcs_key: None }
+        let sequence = sequence.clone();
+        QueuedCommand { order, source, log, is_classified: true, sequence, yamcs_key: None, role: OpenRole::Packet }
+    }
+
+    fn has_port_capacity(&self, state: &QueueState, port_index: usize) -> bool {
+        state.has_command_capacity(self.command_ports[port_index].2.as_ref().map(|member| &*member.port))
     }
 
     /// A malformed datagram is logged as a command too. No routine rule matches it, so it is held as hazardous.
@@ -365,17 +388,26 @@ impl MissionGate {
                 }
             };
             let packet = ArrivedPacket { port_index, bytes, source, time: self.clock.get_time() };
-            // Only TCP can make the sender wait. A datagram that waited would get a later validity window.
-            if matches!(input, Input::Tcp(_)) {
+            // Only TCP can make the sender wait. A datagram that waited would get a later validity window. With Yamcs, the
+            // packet waits in the inbox, since its entry fails if it seems not to arrive.
+            if matches!(input, Input::Tcp(_)) && port.yamcs_commands.is_empty() {
                 tokio::select! {
-                    () = self.queue.wait_until(QueueState::has_command_capacity) => {}
+                    () = self.queue.wait_until(|state| self.has_port_capacity(state, port_index)) => {}
                     () = read_deadline.clone() => {}
                 }
             }
             if port.yamcs_commands.is_empty() {
                 let command = self.create_command(packet);
                 self.queue.update_state(|update| update.push_command(command));
-            } else if !inbox.push_packet(packet) {
+                return;
+            }
+            if matches!(input, Input::Tcp(_)) {
+                tokio::select! {
+                    () = inbox.wait_for_capacity() => {}
+                    () = read_deadline.clone() => {}
+                }
+            }
+            if !inbox.push_packet(packet) {
                 self.queue.update_state(|update| update.state.status.dropped_command_count += 1);
             }
         };
@@ -401,12 +433,13 @@ impl MissionGate {
         log_event: &dyn Fn(&GateEvent),
     ) {
         let outbox = &self.queue.outbox;
-        let has_disk_stalled = Cell::new(false);
+        let read_deadline = sleep_after_stop(&self.stop, READ_TIMEOUT_AFTER_STOP).shared();
         let handle_arrival = async |arrival, source| {
-            if outbox.has_memory_capacity() {
-                has_disk_stalled.set(false);
-            } else if matches!(input, Input::Tcp(_)) && !has_disk_stalled.get() {
-                has_disk_stalled.set(timeout(DISK_STALL_TIMEOUT, outbox.wait_for_memory_capacity()).await.is_err());
+            if !outbox.has_memory_capacity() {
+                tokio::select! {
+                    _failure_stops_gate = outbox.wait_for_memory_capacity() => {}
+                    () = read_deadline.clone() => {}
+                }
             }
             // In a TCP stream it would destroy the boundaries of all later packets.
             let is_forwarded =
@@ -418,9 +451,9 @@ impl MissionGate {
                 }
             };
             let entry = Entry::Telemetry { satellite: port.satellite, digest: Hash::compute(&bytes) };
-            let change_number = self.queue.push_entry(entry);
+            let entry = self.queue.push_entry(entry);
             if is_forwarded {
-                let packet = HeldPacket { bytes, change_number, deadline: Instant::now() + MAX_FORWARD_DELAY };
+                let packet = HeldPacket { bytes, entry };
                 held_packets.send(packet).await.expect("the receiver outlives the sender");
             } else if let Some(forwarder) = forwarder {
                 forwarder.count_undelivered_packet();
@@ -432,13 +465,17 @@ impl MissionGate {
         input.receive_packets(framing, packet_timeout, handle_arrival, &self.stop, log_event).await;
     }
 
-    /// Passes each packet on once its digest is synced, so that mission control sees none that a crash leaves unlogged.
+    /// Passes each packet on once its digest is synced or has a receipt, so that mission control sees none that a crash leaves unlogged.
     async fn forward_telemetry(&self, forwarder: &Forwarder, mut held_packets: mpsc::Receiver<HeldPacket>) {
-        while let Some(HeldPacket { bytes, change_number, deadline }) = held_packets.recv().await {
-            // The wait is polled before the deadline is, so it reports a failure also after the deadline.
-            match timeout_at(deadline, self.queue.outbox.wait_until_durable(change_number)).await {
-                Ok(Err(_)) => forwarder.count_undelivered_packet(),
-                Ok(Ok(())) | Err(_) => forwarder.forward_packet(bytes).await,
+        let deadline = sleep_after_stop(&self.stop, DRAIN_TIMEOUT).shared();
+        while let Some(HeldPacket { bytes, entry }) = held_packets.recv().await {
+            tokio::select! {
+                biased;
+                result = self.queue.wait_until_entry_safe(entry) => match result {
+                    Ok(()) => forwarder.forward_packet(bytes).await,
+                    Err(_) => forwarder.count_undelivered_packet(),
+                },
+                () = deadline.clone() => forwarder.count_undelivered_packet(),
             }
         }
         forwarder.close_output();
@@ -447,8 +484,7 @@ impl MissionGate {
 
 struct HeldPacket {
     bytes: Bytes,
-    change_number: ChangeNumber,
-    deadline: Instant,
+    entry: PushedEntry,
 }
 
 fn select_timeout(configured_ms: Option<NonZeroU32>, default_ms: u32) -> Duration {
@@ -476,6 +512,9 @@ fn check_registry(config: &GateConfig, client: &Client) -> anyhow::Result<()> {
     let command_targets = config.command_ports.iter().map(|port| port.satellite);
     for satellite in command_targets.chain(config.telemetry_ports.iter().map(|port| port.satellite)) {
         ensure!(registry.has_satellite(satellite), "satellite {satellite} is not in the fleet");
+    }
+    for port in &config.telemetry_ports {
+        registry.check_telemetry_limits(principal, port.satellite)?;
     }
     let max_validity_s = registry.parameters.max_command_validity_ms / 1000;
     for CommandPort { valid_for_s, .. } in &config.command_ports {

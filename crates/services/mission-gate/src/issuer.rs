@@ -14,7 +14,7 @@ use orbital_client::{
     Client, ClientError, CommandStage, DurableSubmitter, EntryLocation, OutboxError, Refusal, SubmissionRoute,
 };
 use orbital_protocol::ledger::list_mirror_centers;
-use orbital_protocol::{CommandClass, CommandError, CommandId, Entry, Hash, NodeId};
+use orbital_protocol::{CommandClass, CommandError, Entry, Hash, NodeId};
 use std::time::Duration;
 
 /// How often the gate asks a center that answers for its pending operations, before it leaves a packet unsigned.
@@ -152,18 +152,19 @@ impl CommandIssuer<'_> {
     /// Applies [`Self::finalize_order`] to the oldest command, and stores it.
     fn update_order(&self, number: u64, command: &mut QueuedCommand, pending_class: CommandClass) {
         let previous = (command.order.clone(), command.is_classified);
-        self.finalize_order(command, self.queue.read_state(|state| state.find_predecessor(command)), pending_class);
+        self.finalize_order(command, [], pending_class);
         if previous != (command.order.clone(), true) {
             self.queue.update_state(|update| update.set_command(number, command.clone()));
         }
     }
 
     /// Gives an order that was never submitted its predecessor, and the incarnation, the dictionary and the class of the
-    /// current root head. The head at its arrival may be as old as the gate's last orderly stop.
-    pub fn finalize_order(
+    /// current root head. The head at its arrival may be as old as the gate's last orderly stop. `batch` has the commands that
+    /// precede it in its submission, newest first.
+    pub fn finalize_order<'a>(
         &self,
         command: &mut QueuedCommand,
-        predecessor: Option<CommandId>,
+        batch: impl IntoIterator<Item = &'a QueuedCommand>,
         pending_class: CommandClass,
     ) {
         let state = &self.client.get_session().get_head().state;
@@ -171,8 +172,12 @@ impl CommandIssuer<'_> {
         let order = &mut command.order;
         order.incarnation = state.get_incarnation(order.satellite);
         order.extensions.dictionary = state.registry.extensions.find_dictionary_digest(&order.action);
-        order.predecessor = predecessor;
         order.set_routine_only(is_routine_only, state.registry.get_format());
+        if command.sequence.is_some() {
+            order.mark_repeatable();
+        }
+        let batch = Vec::from_iter(batch);
+        command.order.predecessor = self.queue.read_state(|state| state.find_predecessor(command, batch));
         command.is_classified = true;
     }
 
@@ -210,7 +215,7 @@ impl CommandIssuer<'_> {
             let submitter = route.get_submitter();
             let is_routine = self.is_routine(&command, pending_class);
             let is_signed = match decide_signature(&command, is_routine, self.sign_hazardous_commands) {
-                Ok(is_signed) => is_signed,
+                Ok(is_signed) => is_signed && command.get_repeated_id().is_none(),
                 Err(error) => return Ok(Err(format!("{error}; it may be in a log"))),
             };
             let submit_order = submitter.log_packet(command.order.clone(), is_signed);
@@ -243,29 +248,22 @@ impl CommandIssuer<'_> {
         match result {
             Ok(CommandEntry { location, leaf_hash, is_signed }) => {
                 let id = command.order.compute_id();
-                let satellite = command.order.satellite;
-                let packet_digest = command.compute_packet_digest();
-                let class = self.classify_command(&command);
-                let source = command.source;
-                (self.report_event)(&GateEvent::CommandLogged {
-                    id,
-                    satellite,
-                    class,
-                    is_signed,
-                    predecessor: command.order.predecessor,
-                    replaces: command.sequence.as_ref().and_then(|member| member.replaces),
-                    packet_digest,
-                    source,
-                    location,
+                // A repetition is reported once it has been checked.
+                let logged = command.get_repeated_id().is_none().then(|| {
+                    (self.report_event)(&command.describe_logging(
+                        self.classify_command(&command),
+                        is_signed,
+                        location,
+                    ));
+                    LoggedCommand::new(&command, location, leaf_hash)
                 });
                 let mut displaced = None;
                 self.queue.update_state(|update| {
                     update.remove_command(number);
                     let (center, not_after) = (location.log.center, command.order.not_after);
                     update.set_yamcs_state(command.yamcs_key, RecordState::Logged { center, id, not_after });
-                    update.push_open_command(command);
-                    displaced =
-                        update.push_logged_command(LoggedCommand { id, satellite, packet_digest, location, leaf_hash });
+                    update.push_open_command(QueuedCommand { log: location.log, ..command });
+                    displaced = logged.and_then(|logged| update.push_logged_command(logged));
                 });
                 if let Some(event) = displaced {
                     self.queue.push_entry(event.create_entry());
@@ -367,6 +365,7 @@ mod tests {
             is_classified: true,
             sequence: None,
             yamcs_key: None,
+            role: Default::default(),
         }
     }
 

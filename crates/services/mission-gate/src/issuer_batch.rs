@@ -23,6 +23,10 @@ impl CommandIssuer<'_> {
         // A command that the client refuses must fail alone, before its successor names it.
         let signed = (orders.len() > 1).then(|| route.get_submitter().sign_new_orders(&orders).ok());
         let Some(commands) = signed.flatten() else { return Ok(None) };
+        // A repetition gets its signature once it has been checked.
+        let is_signed = batch[0].1.get_repeated_id().is_none();
+        let commands =
+            if is_signed { commands } else { orders.into_iter().map(SignedCommand::create_unsigned).collect() };
         let entries = Vec::from_iter(commands.into_iter().map(Box::<SignedCommand>::new).map(Entry::Command));
         let result = loop {
             let log = route.select_log(false).await;
@@ -42,14 +46,14 @@ impl CommandIssuer<'_> {
             let logged = result.as_ref().map(|receipt| CommandEntry {
                 location: receipt.get_location(position.into()),
                 leaf_hash: receipt.create_leaf(position, entry).compute_hash(),
-                is_signed: true,
+                is_signed,
             });
             (number, command, logged.map_err(ToString::to_string))
         });
         Ok(Some(results.collect()))
     }
 
-    /// Returns the oldest commands, with their final orders, as far as they are routine and of one port.
+    /// Returns the oldest commands, with their final orders, as far as they are routine, of one port, and all or none repetitions.
     fn select_batch(&self, pending_table: &PendingHazardTable) -> Vec<(u64, QueuedCommand)> {
         let Some((table, command_count)) = pending_table.get_table() else { return Vec::new() };
         let queued = self.queue.read_state(|state| {
@@ -61,15 +65,12 @@ impl CommandIssuer<'_> {
         let mut byte_count = 0;
         for (number, mut command) in queued {
             let previous = batch.last().map(|(_, previous)| previous);
-            let predecessor = match previous {
-                Some(_) => command.get_port().and_then(|_| command.select_predecessor(previous)),
-                None => self.queue.read_state(|state| state.find_predecessor(&command)),
-            };
             let pending_class = table.classify_action(&command.order.action);
-            self.finalize_order(&mut command, predecessor, pending_class);
+            self.finalize_order(&mut command, batch.iter().rev().map(|(_, earlier)| earlier), pending_class);
             byte_count += codec::get_encoded_size(&command.order);
             let has_same_port = previous.is_none_or(|previous| {
                 (previous.order.satellite, previous.get_port()) == (command.order.satellite, command.get_port())
+                    && previous.get_repeated_id().is_some() == command.get_repeated_id().is_some()
             });
             let can_join = command.log.epoch == UNSUBMITTED_EPOCH
                 && pending_class == CommandClass::Routine

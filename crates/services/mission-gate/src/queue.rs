@@ -3,13 +3,15 @@
 
 use crate::GateEvent;
 use crate::command_finality::LoggedCommand;
+use crate::open_commands::{OpenCommands, OpenRole};
 use crate::sequence::SequenceMember;
 use crate::yamcs::{FIRST_YAMCS_KEY, YamcsState};
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_client::{
-    ChangeNumber, Client, DurableOptions, DurableSubmitter, Outbox, OutboxContents, OutboxError, OutboxLimits,
+    ChangeNumber, Client, DurableOptions, DurableSubmitter, EntryLocation, Outbox, OutboxContents, OutboxError,
+    OutboxLimits,
 };
-use orbital_protocol::{CommandAction, CommandId, CommandOrder, Entry, Hash, LogId, NodeId, codec};
+use orbital_protocol::{CommandAction, CommandClass, CommandId, CommandOrder, Entry, Hash, LogId, NodeId, codec};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -23,9 +25,12 @@ const CLASSIFIED_FORMAT_VERSION: u8 = 3;
 const ORDERED_FORMAT_VERSION: u8 = 4;
 /// That of a command with [`QueuedCommand::yamcs_key`], which follows the optional `sequence`.
 const YAMCS_FORMAT_VERSION: u8 = 5;
+/// That of a command whose [`QueuedCommand::role`] is not the default. It follows the fields of `YAMCS_FORMAT_VERSION`.
+const ROLE_FORMAT_VERSION: u8 = 6;
 const MAX_COMMAND_COUNT: usize = 1024;
 const MAX_LOGGED_COMMAND_COUNT: usize = 16_384;
-const MAX_OPEN_COMMAND_COUNT: usize = 16_384;
+/// Of one port. Its queued commands can exceed it.
+const MAX_OPEN_COMMAND_COUNT: usize = 32_768;
 /// The metadata keys between this one and `FIRST_YAMCS_KEY` are the numbers of queued commands.
 const STATUS_KEY: u64 = 0;
 const FIRST_OPEN_KEY: u64 = 1 << 62;
@@ -50,11 +55,16 @@ pub(crate) struct QueuedCommand {
     /// The key of its record in [`QueueState::yamcs`].
     #[borsh(skip)]
     pub yamcs_key: Option<u64>,
+    #[borsh(skip)]
+    pub role: OpenRole,
 }
 
 impl QueuedCommand {
     fn encode_record(&self) -> Vec<u8> {
         match &self.sequence {
+            member if self.role != OpenRole::default() => {
+                codec::encode_versioned(ROLE_FORMAT_VERSION, &(self, member, self.yamcs_key, self.role))
+            }
             member if self.yamcs_key.is_some() => {
                 codec::encode_versioned(YAMCS_FORMAT_VERSION, &(self, member, self.yamcs_key))
             }
@@ -67,6 +77,10 @@ impl QueuedCommand {
     fn decode_record(bytes: &[u8]) -> Result<Self, codec::DecodeError> {
         let (command, sequence) = match bytes.first() {
             Some(&FORMAT_VERSION) => return codec::decode_versioned(FORMAT_VERSION, bytes),
+            Some(&ROLE_FORMAT_VERSION) => {
+                let (command, sequence, yamcs_key, role) = codec::decode_versioned(ROLE_FORMAT_VERSION, bytes)?;
+                (Self { yamcs_key, role, ..command }, sequence)
+            }
             Some(&YAMCS_FORMAT_VERSION) => {
                 let (command, sequence, yamcs_key) = codec::decode_versioned(YAMCS_FORMAT_VERSION, bytes)?;
                 (Self { yamcs_key, ..command }, sequence)
@@ -82,14 +96,35 @@ impl QueuedCommand {
         Some(&self.sequence.as_ref()?.port)
     }
 
-    /// Returns the identifier of `previous`, unless its window had ended when this command arrived.
-    pub fn select_predecessor(&self, previous: Option<&Self>) -> Option<CommandId> {
-        Some(previous.filter(|previous| previous.order.not_after >= self.order.not_before)?.order.compute_id())
+    pub fn get_repeated_id(&self) -> Option<CommandId> {
+        self.sequence.as_ref()?.replaces
+    }
+
+    /// Returns the first of `earlier`, which are newest first, that could still run when this order was created.
+    pub fn select_predecessor<'a>(&self, mut earlier: impl Iterator<Item = &'a Self>) -> Option<CommandId> {
+        let CommandOrder { incarnation, not_before, ref extensions, .. } = self.order;
+        let created_at = extensions.issued_at.unwrap_or(not_before);
+        let can_run = |other: &&Self| other.order.not_after >= created_at && other.order.incarnation >= incarnation;
+        Some(earlier.find(can_run)?.order.compute_id())
     }
 
     pub fn compute_packet_digest(&self) -> Hash {
         let CommandAction::Packet { bytes } = &self.order.action else { unreachable!("the gate queues only packets") };
         Hash::compute(bytes)
+    }
+
+    pub fn describe_logging(&self, class: CommandClass, is_signed: bool, location: EntryLocation) -> GateEvent {
+        GateEvent::CommandLogged {
+            id: self.order.compute_id(),
+            satellite: self.order.satellite,
+            class,
+            is_signed,
+            predecessor: self.order.predecessor,
+            replaces: self.get_repeated_id(),
+            packet_digest: self.compute_packet_digest(),
+            source: self.source,
+            location,
+        }
     }
 
     pub fn describe_failure(&self, reason: String) -> GateEvent {
@@ -117,8 +152,7 @@ pub(crate) struct QueueStatus {
 #[derive(Default)]
 pub(crate) struct QueueState {
     pub commands: BTreeMap<u64, QueuedCommand>,
-    /// The logged commands of ordered ports that may still start, oldest first, by metadata key.
-    pub open_commands: BTreeMap<u64, QueuedCommand>,
+    pub open_commands: OpenCommands,
     /// The commands that await root finality, by metadata key.
     pub logged_commands: BTreeMap<u64, LoggedCommand>,
     pub yamcs: YamcsState,
@@ -132,25 +166,24 @@ pub(crate) struct QueueState {
 }
 
 impl QueueState {
-    pub fn has_command_capacity(&self) -> bool {
+    /// `port` is `None` for an unordered one. No command is ever evicted, since later ones would overtake it.
+    pub fn has_command_capacity(&self, port: Option<&str>) -> bool {
         self.commands.len() < MAX_COMMAND_COUNT
+            && port.is_none_or(|port| self.open_commands.count_commands(port) < MAX_OPEN_COMMAND_COUNT)
     }
 
     pub fn list_queued_commands<'a>(&'a self, port: &'a str) -> impl DoubleEndedIterator<Item = &'a QueuedCommand> {
         self.commands.values().filter(move |command| command.get_port() == Some(port))
     }
 
-    pub fn list_open_commands<'a>(
+    /// Returns what `command` must follow. `queued` are the earlier commands of its port that are not logged yet, newest first.
+    pub fn find_predecessor<'a>(
         &'a self,
-        port: &'a str,
-    ) -> impl DoubleEndedIterator<Item = (u64, &'a QueuedCommand)> {
-        let commands = self.open_commands.iter().filter(move |(_, command)| command.get_port() == Some(port));
-        commands.map(|(key, command)| (*key, command))
-    }
-
-    /// Returns the open command that the oldest queued `command` must follow.
-    pub fn find_predecessor(&self, command: &QueuedCommand) -> Option<CommandId> {
-        command.select_predecessor(self.list_open_commands(command.get_port()?).next_back().map(|(_, open)| open))
+        command: &QueuedCommand,
+        queued: impl IntoIterator<Item = &'a QueuedCommand>,
+    ) -> Option<CommandId> {
+        let open = self.open_commands.list_commands(command.get_port()?).rev().map(|(_, open)| open);
+        command.select_predecessor(queued.into_iter().chain(open))
     }
 
     pub fn has_drops(&self) -> bool {
@@ -167,7 +200,7 @@ pub(crate) struct QueueUpdate<'a> {
 impl QueueUpdate<'_> {
     /// Counts the command as dropped if the queue is full.
     pub fn push_command(&mut self, command: QueuedCommand) {
-        if self.state.has_command_capacity() {
+        if self.state.has_command_capacity(command.get_port()) {
             self.append_command(command);
         } else {
             self.state.status.dropped_command_count += 1;
@@ -177,37 +210,32 @@ impl QueueUpdate<'_> {
     /// Stores the command with the predecessor that it will probably have, so that a damaged queue that has lost its later
     /// records repeats it with the same identifier.
     pub fn append_command(&mut self, mut command: QueuedCommand) {
-        command.order.predecessor =
-            match command.get_port().and_then(|port| self.state.list_queued_commands(port).next_back()) {
-                Some(previous) => command.select_predecessor(Some(previous)),
-                None => self.state.find_predecessor(&command),
-            };
+        let queued = command.get_port().into_iter().flat_map(|port| self.state.list_queued_commands(port).rev());
+        command.order.predecessor = self.state.find_predecessor(&command, queued);
         let number = self.state.commands.keys().next_back().unwrap_or(&STATUS_KEY) + 1;
         self.set_command(number, command);
         self.state.arrival_changes.insert(number, None);
     }
 
     /// Does nothing for a command of an unordered port.
-    pub fn push_open_command(&mut self, command: QueuedCommand) {
-        if command.sequence.is_none() {
-            return;
+    pub fn push_open_command(&mut self, mut command: QueuedCommand) {
+        if command.get_repeated_id().is_some() {
+            command.role = OpenRole::UncheckedRepetition;
         }
-        let commands = &mut self.state.open_commands;
-        let key = commands.keys().next_back().map_or(FIRST_OPEN_KEY, |key| key + 1);
+        if command.sequence.is_some() {
+            let key = self.state.open_commands.get_last_key().map_or(FIRST_OPEN_KEY, |key| key + 1);
+            self.set_open_command(key, command);
+        }
+    }
+
+    pub fn set_open_command(&mut self, key: u64, command: QueuedCommand) {
         self.outbox.set_metadata(key, Some(command.encode_record()));
-        commands.insert(key, command);
-        if let Some((&oldest_key, oldest)) =
-            commands.first_key_value().filter(|_| commands.len() > MAX_OPEN_COMMAND_COUNT)
-        {
-            let command = oldest.order.compute_id();
-            tracing::warn!(%command, "the gate repeats only the {MAX_OPEN_COMMAND_COUNT} newest open telecommands if they are blocked");
-            self.remove_open_command(oldest_key);
-        }
+        self.state.open_commands.insert_command(key, command);
     }
 
     pub fn remove_open_command(&mut self, key: u64) {
         self.outbox.set_metadata(key, None);
-        self.state.open_commands.remove(&key);
+        self.state.open_commands.remove_command(key);
     }
 
     pub fn set_command(&mut self, number: u64, command: QueuedCommand) {
@@ -243,10 +271,21 @@ impl QueueUpdate<'_> {
     }
 }
 
+#[derive(Clone, Copy)]
+pub(crate) enum PushedEntry {
+    /// With its number in the outbox.
+    Stored(u64),
+    /// Dropped, and counted in this change.
+    Counted(ChangeNumber),
+}
+
 pub(crate) struct Queue {
     pub outbox: Arc<Outbox>,
     pub is_damaged: bool,
+    pub path: PathBuf,
     state: watch::Sender<QueueState>,
+    /// Held by the gate that serves the queue's ports. A gate that has only adopted it releases it to that one.
+    pub owner_lock: Option<std::fs::File>,
 }
 
 /// Returns the center of the name `CENTER-INDEX`.
@@ -272,16 +311,17 @@ impl Queue {
             } else if key >= FIRST_LOGGED_KEY {
                 state.logged_commands.insert(key, codec::decode_versioned(FORMAT_VERSION, &bytes)?);
             } else if key >= FIRST_OPEN_KEY {
-                state.open_commands.insert(key, QueuedCommand::decode_record(&bytes)?);
+                state.open_commands.insert_command(key, QueuedCommand::decode_record(&bytes)?);
             } else if key >= FIRST_YAMCS_KEY {
                 state.yamcs.load_metadata(key, &bytes)?;
             } else {
                 state.commands.insert(key, QueuedCommand::decode_record(&bytes)?);
             }
         }
-        let commands = state.commands.values().chain(state.open_commands.values());
+        let commands = state.commands.values().chain(state.open_commands.list_all_commands());
         commands.filter_map(|command| command.yamcs_key).for_each(|key| state.yamcs.reserve_key(key));
-        Ok(Self { is_damaged: outbox.is_damaged(), outbox: Arc::new(outbox), state: watch::Sender::new(state) })
+        let (is_damaged, state) = (outbox.is_damaged(), watch::Sender::new(state));
+        Ok(Self { is_damaged, outbox: Arc::new(outbox), path: path.into(), state, owner_lock: None })
     }
 
     /// Reports what the previous run has left, and starts logging that report and the queue's entries at `center`. Call it
@@ -341,10 +381,20 @@ impl Queue {
     }
 
     /// Counts the entry as dropped if the outbox is full.
-    pub fn push_entry(&self, entry: Entry) -> ChangeNumber {
-        match self.outbox.update_contents(|outbox| outbox.append_entry(entry)) {
-            (Ok(_), change) => change,
-            (Err(_), _) => self.update_state(|update| update.state.status.dropped_telemetry_count += 1),
+    pub fn push_entry(&self, entry: Entry) -> PushedEntry {
+        match self.outbox.update_contents(|outbox| outbox.append_entry(entry)).0 {
+            Ok(number) => PushedEntry::Stored(number),
+            Err(_) => {
+                PushedEntry::Counted(self.update_state(|update| update.state.status.dropped_telemetry_count += 1))
+            }
+        }
+    }
+
+    /// Waits until a crash would lose neither `entry` nor the count that has it.
+    pub async fn wait_until_entry_safe(&self, entry: PushedEntry) -> Result<(), OutboxError> {
+        match entry {
+            PushedEntry::Stored(number) => self.outbox.wait_until_entry_safe(number).await,
+            PushedEntry::Counted(change) => self.outbox.wait_until_durable(change).await,
         }
     }
 

@@ -1,26 +1,34 @@
 //! Runs the telecommands of a port in their order of arrival; see `journal/mission-gate-order.md`.
 //!
-//! Each order names the port's previous open command as its predecessor, so the satellite enforces the order without a
-//! round trip. A command that can never succeed thereby blocks all later ones for good, and only that makes it safe to
-//! issue their packets again.
+//! Each order names as its predecessor the port's newest command that can still run, so the satellite enforces the order without
+//! a round trip. A command that can never succeed thereby blocks its successors for good, and only that makes it safe to issue
+//! their packets again. A command leaves its port only on what a status shows, and never on a failed read.
+
+#[cfg(test)]
+mod model;
+mod repetition;
 
 use crate::GateEvent;
+use crate::command_view::{CommandView, Progress};
+use crate::open_commands::OpenRole;
+use crate::port_ledger::{CommandLookup, PortLedger};
 use crate::queue::{Queue, QueuedCommand, UNSUBMITTED_EPOCH};
 use crate::yamcs::RecordState;
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::join_all;
-use futures::{StreamExt, TryStreamExt};
-use orbital_client::{Client, ClientError, CommandReport, OrderOptions};
-use orbital_config::MissionClock;
-use orbital_protocol::{CommandId, CommandOrder, LogId, OutcomeKind};
-use std::collections::BTreeSet;
+use orbital_protocol::{CommandId, LogId, NodeId};
+use repetition::{Obstacle, find_obstacle};
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::Duration;
+use tokio::time::Instant;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
-const CONCURRENT_READ_COUNT: usize = 16;
-/// After its window, a command's report gets this much mission time to show that the command was never approved.
-const EXPIRY_DELAY_MS: u64 = 600_000;
+/// The commands of one lookup.
+const LOOKUP_COMMAND_COUNT: usize = 64;
+/// An operator who cancels a port's commands one by one would otherwise have the rest issued again after each.
+const REPETITION_DELAY: Duration = Duration::from_secs(2);
 
 /// Marks a command of an ordered port.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -31,110 +39,207 @@ pub(crate) struct SequenceMember {
     pub replaces: Option<CommandId>,
 }
 
-/// What is known about the oldest open command of a port.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Progress {
-    Open,
-    /// It starts no more, and may have succeeded.
-    Ended,
-    /// It never succeeds, so none of its successors has run or will.
-    Unsuccessful,
-    /// The same, and only its predecessor has kept it from running.
-    Blocked,
+/// A metadata key and its command.
+type OpenCommand = (u64, QueuedCommand);
+
+pub(crate) struct SequenceFollower<'a, L> {
+    ledger: &'a L,
+    queue: &'a Queue,
+    report_event: &'a dyn Fn(&GateEvent),
+    log_event: &'a dyn Fn(&GateEvent),
+    /// By port, since when its repetitions have waited for an unread center.
+    wait_starts: RefCell<BTreeMap<String, Instant>>,
 }
 
-impl Progress {
-    fn from_outcome(kind: OutcomeKind) -> Self {
-        match kind {
-            OutcomeKind::PredecessorFailed => Self::Blocked,
-            _ if kind.is_success() || kind.may_conceal_outcome() => Self::Ended,
-            _ => Self::Unsuccessful,
-        }
+impl<'a, L: PortLedger> SequenceFollower<'a, L> {
+    pub fn new(
+        ledger: &'a L,
+        queue: &'a Queue,
+        report_event: &'a dyn Fn(&GateEvent),
+        log_event: &'a dyn Fn(&GateEvent),
+    ) -> Self {
+        Self { ledger, queue, report_event, log_event, wait_starts: RefCell::default() }
     }
-}
 
-pub(crate) struct SequenceFollower<'a> {
-    pub client: &'a Client,
-    pub queue: &'a Queue,
-    pub clock: MissionClock,
-    pub log_event: &'a dyn Fn(&GateEvent),
-}
-
-impl SequenceFollower<'_> {
-    /// Removes each open command from the queue once it has ended, and queues the packets that it blocks again.
+    /// Removes each open command from the queue once it has ended, and issues the packets that it blocks again.
     pub async fn follow_sequences(&self) -> Infallible {
+        let mut failures = crate::failures::FailureCounter::default();
         loop {
             tokio::time::sleep(POLL_INTERVAL).await;
-            let ports: BTreeSet<String> = self.queue.read_state(|state| {
-                state.open_commands.values().filter_map(QueuedCommand::get_port).map(str::to_owned).collect()
-            });
-            join_all(ports.iter().map(|port| self.advance_port(port))).await;
-        }
-    }
-
-    async fn advance_port(&self, port: &str) {
-        let find_oldest = || {
-            self.queue.read_state(|state| state.list_open_commands(port).next().map(|(key, open)| (key, open.clone())))
-        };
-        while let Some((key, oldest)) = find_oldest() {
-            match self.read_progress(&oldest).await {
-                Progress::Open => return,
-                Progress::Ended => drop(self.queue.update_state(|update| update.remove_open_command(key))),
-                progress => {
-                    if let Err(error) = self.requeue_successors(port, progress == Progress::Blocked).await {
-                        return tracing::warn!(port, %error, "cannot issue the blocked telecommands again yet");
-                    }
+            let ports = self.queue.read_state(|state| Vec::from_iter(state.open_commands.list_ports().cloned()));
+            for (port, result) in ports.iter().zip(join_all(ports.iter().map(|port| self.advance_port(port))).await) {
+                if let Err(error) = result {
+                    failures.report_failure(format_args!("the open telecommands of port {port} wait: {error:#}"));
                 }
             }
         }
     }
 
-    async fn read_progress(&self, command: &QueuedCommand) -> Progress {
-        let now = self.clock.get_time();
-        let report = self.read_report(command).await.ok();
-        let has_never_run = |report: CommandReport| {
-            let status = report.derive_status(&self.client.get_session().get_head().state, &Default::default(), now);
-            status.is_terminal && !status.may_have_run
-        };
-        match report.as_ref().and_then(CommandReport::get_terminal_outcome) {
-            Some(kind) => Progress::from_outcome(kind),
-            None if now <= command.order.not_after.add_ms(EXPIRY_DELAY_MS) => Progress::Open,
-            None if report.is_some_and(has_never_run) => Progress::Unsuccessful,
-            None => Progress::Ended,
+    async fn advance_port(&self, port: &str) -> anyhow::Result<()> {
+        self.check_repetitions(port).await?;
+        let mut window_size = 1;
+        loop {
+            let window = self.list_commands(port, |_| true, window_size);
+            let lookups = self.read_commands(port, &window).await?;
+            // The commands before this one are lost or late. Each stays until a later command shows what has become of it.
+            let decisive = lookups.iter().enumerate().find_map(|(index, lookup)| {
+                Some((index, lookup.get_view().filter(|view| !is_undecided(view, index))?))
+            });
+            let Some((index, view)) = decisive else {
+                if window.len() < window_size {
+                    self.remove_expired_commands(port, &window);
+                    return Ok(());
+                }
+                window_size *= 2;
+                continue;
+            };
+            let (skipped, (key, _)) = (&window[..index], &window[index]);
+            match view.progress {
+                Progress::Succeeded => {
+                    let has_succeeded = |lookup: &CommandLookup| {
+                        lookup.get_view().is_some_and(|view| view.progress == Progress::Succeeded)
+                    };
+                    let last_index = lookups.iter().rposition(has_succeeded).unwrap_or(index);
+                    self.remove_commands(window[..=last_index].iter().map(|(key, _)| *key));
+                }
+                _ if view.progress.is_stopped() && (view.open_members.is_empty() || view.chosen_member.is_some()) => {
+                    // An unread command may have blocked this one by giving way to a replacement, which it must then follow.
+                    let is_unread = |lookup: &_| matches!(lookup, CommandLookup::Missing { has_unread_center: true });
+                    if !view.is_cancelled && lookups[..index].iter().any(is_unread) {
+                        return Ok(());
+                    }
+                    return self.repeat_successors(port, skipped, &window[index], view).await;
+                }
+                Progress::Ended if view.open_members.is_empty() => self.remove_commands([*key]),
+                _ => {
+                    self.remove_expired_commands(port, skipped);
+                    return Ok(());
+                }
+            }
+            window_size = LOOKUP_COMMAND_COUNT;
         }
     }
 
-    async fn read_report(&self, command: &QueuedCommand) -> Result<CommandReport, ClientError> {
-        self.client.get_command_report(command.log.center, command.order.compute_id()).await
+    /// Returns up to `max_count` of the port's selected open commands, oldest first.
+    fn list_commands(
+        &self,
+        port: &str,
+        mut is_selected: impl FnMut(&QueuedCommand) -> bool,
+        max_count: usize,
+    ) -> Vec<OpenCommand> {
+        self.queue.read_state(|state| {
+            let selected = state.open_commands.list_commands(port).filter(|(_, command)| is_selected(command));
+            selected.take(max_count).map(|(key, command)| (key, command.clone())).collect()
+        })
     }
 
-    /// Replaces the port's oldest command and its successors with new orders for the packets that must still run.
-    async fn requeue_successors(&self, port: &str, includes_oldest: bool) -> Result<(), ClientError> {
-        let list_chain = || self.queue.read_state(|state| select_chain(state.list_open_commands(port)));
-        let chain = list_chain();
-        let candidates = futures::stream::iter(&chain[usize::from(!includes_oldest)..]);
-        let checks = candidates.map(async |(_, command)| self.check_repetition(command).await);
-        let repetitions: Vec<_> = checks.buffered(CONCURRENT_READ_COUNT).try_collect().await?;
-        // A queued command names a member of the chain, and must join it first. A closed queue issues nothing more.
+    /// Returns the center that has most recently answered for `port`.
+    fn find_center(&self, port: &str) -> Option<NodeId> {
+        self.queue.read_state(|state| Some(state.open_commands.list_commands(port).next_back()?.1.log.center))
+    }
+
+    async fn read_commands(&self, port: &str, commands: &[OpenCommand]) -> anyhow::Result<Vec<CommandLookup>> {
+        let ids = Vec::from_iter(commands.iter().map(|(_, command)| command.order.compute_id()));
+        match self.find_center(port) {
+            Some(center) if !ids.is_empty() => self.ledger.read_commands(center, &ids).await,
+            _ => Ok(Vec::new()),
+        }
+    }
+
+    fn remove_commands(&self, keys: impl IntoIterator<Item = u64>) {
+        self.queue.update_state(|update| keys.into_iter().for_each(|key| update.remove_open_command(key)));
+    }
+
+    /// Removes those of the port's oldest `commands` that neither can start nor are followed by a command that can.
+    fn remove_expired_commands(&self, port: &str, commands: &[OpenCommand]) {
+        let now = self.ledger.get_time();
+        let expired = commands.iter().take_while(|(_, command)| now > command.order.not_after);
+        let ids = BTreeSet::from_iter(expired.clone().map(|(_, command)| command.order.compute_id()));
+        let is_awaiting = |command: &QueuedCommand| {
+            now <= command.order.not_after && command.order.predecessor.is_some_and(|id| ids.contains(&id))
+        };
+        let has_queued_command = self.queue.read_state(|state| state.list_queued_commands(port).next().is_some());
+        if !ids.is_empty() && !has_queued_command && self.list_commands(port, is_awaiting, 1).is_empty() {
+            self.remove_commands(expired.map(|(key, _)| *key));
+        }
+    }
+
+    /// Lists the commands that follow `head`, directly or through others.
+    fn list_successors(&self, port: &str, head: &QueuedCommand) -> Vec<OpenCommand> {
+        let mut ids = BTreeSet::from([head.order.compute_id()]);
+        let is_successor = |command: &QueuedCommand| {
+            command.order.predecessor.is_some_and(|id| ids.contains(&id)) && ids.insert(command.order.compute_id())
+        };
+        self.list_commands(port, is_successor, usize::MAX)
+    }
+
+    /// Replaces the stopped `head` and its successors with the member of its group that is in force, and with new orders for the
+    /// packets that must still run. `skipped` are the port's commands before `head`.
+    async fn repeat_successors(
+        &self,
+        port: &str,
+        skipped: &[OpenCommand],
+        head: &OpenCommand,
+        view: &CommandView,
+    ) -> anyhow::Result<()> {
+        let is_head_blocked = view.progress == Progress::Blocked && head.1.role != OpenRole::GroupMember;
+        let list_blocked = || {
+            let head_packet = (is_head_blocked && view.chosen_member.is_none()).then(|| head.clone());
+            Vec::from_iter(head_packet.into_iter().chain(self.list_successors(port, &head.1)))
+        };
+        if !list_blocked().is_empty() {
+            tokio::time::sleep(REPETITION_DELAY).await;
+        }
+        let blocked = list_blocked();
+        let blocked_ids =
+            BTreeSet::from_iter(blocked.iter().chain([head]).map(|(_, command)| command.order.compute_id()));
+        let mut obstacles = BTreeMap::new();
+        for commands in blocked.chunks(LOOKUP_COMMAND_COUNT) {
+            for ((key, command), lookup) in commands.iter().zip(self.read_commands(port, commands).await?) {
+                let mut members = lookup.get_view().into_iter().flat_map(|view| &view.open_members);
+                if members.any(|member| member.predecessor.is_none_or(|id| !blocked_ids.contains(&id))) {
+                    // The later packets must not overtake that member.
+                    return Ok(());
+                }
+                obstacles.extend(find_obstacle(command, &lookup, self.ledger.get_time()).map(|cause| (*key, cause)));
+            }
+        }
+        // Operators give up a lost command by cancelling the next one. It must not run later, when its center returns.
+        let is_abandoning = view.chosen_member.is_none() && (view.is_cancelled || view.progress == Progress::Blocked);
+        let abandoned = if is_abandoning { skipped } else { &[] };
+        let now = self.ledger.get_time();
+        let lost = abandoned
+            .iter()
+            .map(|(_, command)| command)
+            .filter(|command| command.role != OpenRole::GroupMember && now <= command.order.get_start_deadline());
+        let lost_orders = Vec::from_iter(lost.clone().map(|command| command.order.clone()));
+        // The event goes first, since after a restart the cancellation would look like an operator's.
+        let reason = "it is lost and the next command has ended, so the gate cancels it; it may have run";
+        lost.for_each(|command| (self.log_event)(&command.describe_failure(reason.into())));
+        if let Some(center) = self.find_center(port).filter(|_| !lost_orders.is_empty()) {
+            self.ledger.cancel_orders(center, &lost_orders).await?;
+        }
+        // A queued command may name a blocked one, and must join the port first. A closed queue issues nothing more.
         self.queue.wait_until(|state| !state.is_closed && state.list_queued_commands(port).next().is_none()).await;
-        let whole_chain = list_chain();
-        if whole_chain.first().map(|(key, _)| key) != Some(&chain[0].0) {
+        let blocked = list_blocked();
+        if blocked.iter().chain([head]).any(|(_, command)| command.role == OpenRole::UncheckedRepetition) {
             return Ok(());
         }
         let mut failures = Vec::new();
-        let joined = whole_chain[chain.len()..].iter().map(|(_, command)| Repetition::Due(command));
         self.queue.update_state(|update| {
-            whole_chain.iter().for_each(|(key, _)| update.remove_open_command(*key));
-            for repetition in repetitions.into_iter().chain(joined) {
-                match repetition {
-                    Repetition::Due(command) => {
+            abandoned.iter().chain([head]).chain(&blocked).for_each(|(key, _)| update.remove_open_command(*key));
+            if let Some(order) = view.open_members.iter().find(|order| Some(order.compute_id()) == view.chosen_member) {
+                let member = QueuedCommand { order: order.clone(), yamcs_key: None, ..head.1.clone() };
+                update.set_open_command(head.0, QueuedCommand { role: OpenRole::GroupMember, ..member });
+            }
+            for (key, command) in blocked.iter().filter(|(_, command)| command.role == OpenRole::Packet) {
+                match obstacles.get(key) {
+                    None => {
                         update.set_yamcs_state(command.yamcs_key, RecordState::Queued);
-                        update.append_command(self.create_replacement(command));
+                        update.append_command(self.create_repetition(command));
                     }
-                    Repetition::Obsolete => {}
-                    Repetition::Unknown(command) => failures.push(command.describe_failure(
-                        "its predecessor has not succeeded, so it never runs, and no center has its entry".into(),
-                    )),
+                    Some(Obstacle::Cancelled) => {}
+                    Some(obstacle) => failures.push(command.describe_failure(obstacle.to_string())),
                 }
             }
         });
@@ -142,67 +247,19 @@ impl SequenceFollower<'_> {
         Ok(())
     }
 
-    async fn check_repetition<'a>(&self, command: &'a QueuedCommand) -> Result<Repetition<'a>, ClientError> {
-        if self.clock.get_time() > command.order.get_start_deadline() {
-            return Ok(Repetition::Obsolete);
+    fn create_repetition(&self, command: &QueuedCommand) -> QueuedCommand {
+        let replaces = Some(command.order.compute_id());
+        QueuedCommand {
+            order: self.ledger.create_repetition(&command.order),
+            sequence: command.sequence.clone().map(|member| SequenceMember { replaces, ..member }),
+            log: LogId { epoch: UNSUBMITTED_EPOCH, ..command.log },
+            ..*command
         }
-        let report = match self.read_report(command).await {
-            Err(ClientError::CommandNotFound { .. }) => return Ok(Repetition::Unknown(command)),
-            result => result?,
-        };
-        let is_only_blocked = report.get_terminal_outcome().is_none_or(|kind| kind == OutcomeKind::PredecessorFailed);
-        let is_due = is_only_blocked && report.find_authorized_cancellation().is_none();
-        Ok(if is_due { Repetition::Due(command) } else { Repetition::Obsolete })
-    }
-
-    fn create_replacement(&self, command: &QueuedCommand) -> QueuedCommand {
-        let CommandOrder { satellite, not_before, not_after, execute_at, ref action, .. } = command.order;
-        let id = command.order.compute_id();
-        let options = OrderOptions { not_before, not_after, execute_at, predecessor: None };
-        let mut order = self.client.create_order(satellite, action.clone(), options);
-        order.extensions.issued_at = Some(self.clock.get_time());
-        let original_reason = command.yamcs_key.and(command.order.extensions.reason.clone());
-        let reason = original_reason.unwrap_or_else(|| format!("replaces {id}, whose predecessor has not succeeded"));
-        order.extensions.reason = Some(reason);
-        order.set_routine_only(
-            command.order.is_routine_only(),
-            self.client.get_session().get_head().state.registry.get_format(),
-        );
-        let sequence = command.sequence.clone().map(|member| SequenceMember { replaces: Some(id), ..member });
-        QueuedCommand { order, sequence, log: LogId { epoch: UNSUBMITTED_EPOCH, ..command.log }, ..*command }
     }
 }
 
-/// Whether the packet of a blocked command is issued again.
-enum Repetition<'a> {
-    Due(&'a QueuedCommand),
-    /// It is cancelled, has expired, or has been refused for a reason of its own.
-    Obsolete,
-    /// Its entry is lost, and a cancellation may be too.
-    Unknown(&'a QueuedCommand),
-}
-
-/// Returns the first of `commands`, and the following ones for as long as each names the one before it.
-fn select_chain<'a>(commands: impl Iterator<Item = (u64, &'a QueuedCommand)>) -> Vec<(u64, QueuedCommand)> {
-    let mut previous_id = None;
-    let is_linked = |(_, command): &(u64, &QueuedCommand)| {
-        previous_id.replace(command.order.compute_id()).is_none_or(|id| command.order.predecessor == Some(id))
-    };
-    commands.take_while(is_linked).map(|(key, command)| (key, command.clone())).collect()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn repeat_no_successor_of_a_command_that_may_have_succeeded() {
-        use OutcomeKind::*;
-        for kind in [Executed, Forwarded, EffectUnknown, WrongIncarnation] {
-            assert_eq!(Progress::from_outcome(kind), Progress::Ended, "{kind:?}");
-        }
-        for kind in [Failed, Expired, Cancelled, Unauthorized] {
-            assert_eq!(Progress::from_outcome(kind), Progress::Unsuccessful, "{kind:?}");
-        }
-    }
+/// A command behind the oldest one stays after its end, since it links its successors to the earlier ones.
+fn is_undecided(view: &CommandView, index: usize) -> bool {
+    (view.progress == Progress::Unknown || (view.progress == Progress::Ended && index > 0))
+        && view.open_members.is_empty()
 }

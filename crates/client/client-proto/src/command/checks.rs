@@ -39,6 +39,7 @@ impl Client {
         id: CommandId,
     ) -> Result<SignatureEffect, ClientError> {
         let report = self.get_command_report(center, id).await?;
+        self.check_repeated_command(center, &report).await?;
         let target = match report.command.order.compute_target_id() {
             Some(id) => Some(self.get_command_report(center, id).await?),
             None => None,

@@ -161,6 +161,11 @@ impl Explainer<'_> {
             CommandStage::Reported(kind) if kind.may_conceal_outcome() && !self.status.may_have_run => {
                 "The satellite has lost its records, but no center has logged an approval, so it has not run.".into()
             }
+            CommandStage::Reported(_)
+                if !self.status.may_have_run && (report.repeated_as.is_some() || report.may_be_repeated(self.now)) =>
+            {
+                "The satellite has signed that it did not run under this identifier.".into()
+            }
             CommandStage::Reported(kind) => {
                 let other = describe_group_result(report).filter(|_| !kind.is_start());
                 format!("{}{}", describe_outcome(kind, &report.command.order.action), other.unwrap_or_default())
@@ -317,6 +322,15 @@ impl Explainer<'_> {
                 "WARNING: the replacement or selection is expected to take effect too late, so this command runs at \
                  {start}. Cancel it if it must not."
             ));
+        }
+        let is_blocked = report.is_blocked_packet()
+            || self.status.obstacles.iter().any(|obstacle| matches!(obstacle, Obstacle::Predecessor(_)));
+        if let Some(id) = report.repeated_as {
+            warnings.push(format!("Its mission gate has issued the packet again, as command {id}."));
+        } else if is_blocked && report.may_be_repeated(self.now) {
+            warnings.push(
+                "Its mission gate may issue the packet again under a new identifier, unless it is cancelled.".into(),
+            );
         }
         if report.has_pending_release() {
             warnings.push(

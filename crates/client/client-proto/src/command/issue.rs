@@ -98,7 +98,17 @@ impl Submitter {
     /// [`OutcomeKind::Cancelled`]. Fails unless [`SignerContext::check_cancellation`] passes.
     ///
     /// If this client may not cancel the command alone, the cancellation awaits the same call by an approver.
+    ///
+    /// For a mission gate's packet, it cancels the newest identifier; see [`Client::find_newest_repetition`].
     pub async fn cancel_command(
+        &self,
+        report: &CommandReport,
+        now: MissionTime,
+    ) -> Result<(CommandId, Acknowledgement), ClientError> {
+        Box::pin(self.cancel_packet(report, now)).await
+    }
+
+    pub(super) async fn log_cancellation(
         &self,
         report: &CommandReport,
         now: MissionTime,

@@ -1,5 +1,7 @@
 //! Looks up one command at every center.
 
+mod repetition;
+
 use crate::channel::Channel;
 use crate::listing::Listing;
 use crate::query::{Agreement, Query};
@@ -30,6 +32,20 @@ impl Client {
         lookup.add_commands(&[id]).await?;
         lookup.derive_reports(&[id]).await?;
         lookup.get_report(id)
+    }
+
+    /// Does what [`Self::get_command_report`] does for each of `ids`. A center counts as read for all of them or for none.
+    pub async fn get_command_reports(
+        &self,
+        center: NodeId,
+        ids: &[CommandId],
+    ) -> Result<Vec<Result<CommandReport, ClientError>>, ClientError> {
+        let mut lookup = Lookup::new(self, center)?;
+        if !ids.is_empty() {
+            lookup.add_commands(ids).await?;
+            lookup.derive_reports(ids).await?;
+        }
+        Ok(ids.iter().map(|id| lookup.get_report(*id)).collect())
     }
 
     /// Does what [`Self::get_command_report`] does for each of `ids`, and omits those that it does not find. The reports
@@ -224,6 +240,12 @@ impl Client {
                 || CommandCatalog::list_target_ids(&leaf.entry).contains(&id)
                 || leaf
                     .entry
+                    .get_order()
+                    .and_then(CommandOrder::get_repeated_id)
+                    .map(CommandOrder::derive_repetition_key)
+                    == Some(id)
+                || leaf
+                    .entry
                     .get_attachment()
                     .is_some_and(|bytes| Attachment::derive_index_key(Hash::compute(bytes)) == id)
         };
@@ -313,6 +335,14 @@ impl<'a> Lookup<'a> {
         if !groups.is_empty() {
             self.add_commands(&Vec::from_iter(groups.iter().copied())).await?;
         }
+        let is_repeatable = |report: &&CommandReport| {
+            report.command.order.is_repeatable() && !report.get_terminal_outcome().is_some_and(OutcomeKind::is_start)
+        };
+        let repeatable = ids.iter().filter_map(|id| self.catalog.get_report(*id)).filter(is_repeatable);
+        let repetition_keys = Vec::from_iter(repeatable.map(|report| CommandOrder::derive_repetition_key(report.id)));
+        if !repetition_keys.is_empty() {
+            self.add_entries(&repetition_keys).await?;
+        }
         let mut related_ids = Vec::from_iter(ids.iter().chain(&groups).flat_map(|id| self.catalog.list_requests(id)));
         related_ids.extend(ids.iter().filter_map(|id| self.catalog.find_order(*id)?.1.compute_target_id()));
         // One cancellation can name a whole campaign.
@@ -373,6 +403,15 @@ impl<'a> Lookup<'a> {
     }
 
     async fn add_commands(&mut self, ids: &[CommandId]) -> Result<(), ClientError> {
+        self.add_entries(ids).await?;
+        if ids.iter().any(|id| self.catalog.find_order(*id).is_none()) {
+            self.add_branch_orders(Duration::MAX).await;
+        }
+        Ok(())
+    }
+
+    /// Adds what the validators list under `ids`, which need not be those of commands.
+    async fn add_entries(&mut self, ids: &[CommandId]) -> Result<(), ClientError> {
         let client = self.client;
         let home = self.home;
         let query_center = |center: NodeId| async move {
@@ -404,9 +443,6 @@ impl<'a> Lookup<'a> {
                 Err(error) if center == home => self.home_error = Some(error),
                 Err(error) => tracing::debug!(%center, %error, "cannot look up a command"),
             }
-        }
-        if ids.iter().any(|id| self.catalog.find_order(*id).is_none()) {
-            self.add_branch_orders(Duration::MAX).await;
         }
         Ok(())
     }

@@ -262,8 +262,13 @@ impl CommandCatalog {
         }
         let derive_request = |id| report.derive_request(keys, id, self.list_entries(&id).collect(), chains);
         let is_linked = |id: &CommandId| self.find_order(*id).is_some_and(|(_, order)| order.get_group_id().is_some());
-        let mut requests: Vec<_> =
-            self.list_requests(&command).filter(|id| !is_linked(id)).filter_map(derive_request).collect();
+        let is_request = |id: &CommandId| {
+            !is_linked(id) && self.find_order(*id).is_none_or(|(_, order)| order.get_repeated_id().is_none())
+        };
+        let mut requests: Vec<_> = self.list_requests(&command).filter(is_request).filter_map(derive_request).collect();
+        let find_repetition_time =
+            |id| Some((self.list_entries(&id).find(|entry| report.is_repeated_by(entry))?.leaf.time, id));
+        report.repeated_as = self.list_requests(&command).filter_map(find_repetition_time).max().map(|(_, id)| id);
         requests.sort_by_key(|request| (request.issued_at, request.location));
         for request in requests {
             report.add_request(keys, request);

@@ -133,6 +133,7 @@ impl CommandReport {
             cancellations: Vec::new(),
             confirmations: Vec::new(),
             group: None,
+            repeated_as: None,
             deliveries,
             outcomes,
             replaced_key_outcomes,

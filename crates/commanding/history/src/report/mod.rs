@@ -3,6 +3,7 @@
 mod coverage;
 mod derivation;
 mod group;
+mod repetition;
 mod requests;
 
 pub(crate) use coverage::LogCoverage;
@@ -60,6 +61,9 @@ pub struct CommandReport {
     pub confirmations: Vec<CommandRequest>,
     /// Set if it has or is a replacement or an alternative, or is a selection.
     pub group: Option<CommandGroup>,
+    /// The command as which its mission gate has issued the packet again.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub repeated_as: Option<CommandId>,
     pub deliveries: Vec<Delivery>,
     /// Verified against the target's key. The last one determines the stage.
     pub outcomes: Vec<Outcome>,

@@ -69,6 +69,7 @@ impl CommandReport {
     /// Ends this cancellation or confirmation if it lacks its approval, and `target`, which it names, has ended.
     pub(crate) fn apply_target(&mut self, target: &Self) {
         if let Some(kind) = target.get_terminal_outcome()
+            && !target.is_blocked_packet()
             && !self.release.was_approved
             && !self.is_terminal
         {

@@ -195,7 +195,12 @@ impl SignerContext {
     }
 
     fn check_cancellable(&self, report: &CommandReport) -> Result<(), CommandRefusal> {
-        check_not_finished(report)?;
+        if let Some(repetition) = report.repeated_as {
+            return Err(CommandRefusal::Repeated { command: report.id, repetition });
+        }
+        if !report.is_blocked_packet() {
+            check_not_finished(report)?;
+        }
         if report.command.order.action.is_control() {
             return Err(CommandRefusal::NotCancellable(report.id));
         }

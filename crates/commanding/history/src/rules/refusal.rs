@@ -39,6 +39,16 @@ pub enum CommandRefusal {
     CancellationRequested { command: CommandId, cancellation: CommandId },
     #[error("too late: the satellite has already reported command {command} as {}", CommandStage::Reported(*kind))]
     Finished { command: CommandId, kind: OutcomeKind },
+    #[error("its mission gate has issued the packet of command {command} again; cancel command {repetition}")]
+    Repeated { command: CommandId, repetition: CommandId },
+    #[error(
+        "the cancellation of command {command} is logged, but center {center} does not answer, so its mission gate may issue the packet again; repeat the cancellation"
+    )]
+    RepetitionUnknown { command: CommandId, center: NodeId },
+    #[error(
+        "command {command} repeats a packet whose cancellation center {center} may have; approve it once its gate has printed it"
+    )]
+    RepetitionUnchecked { command: CommandId, center: NodeId },
     #[error("command {command} is {stage}, expected held; only a held command can be confirmed")]
     NotHeld { command: CommandId, stage: CommandStage },
     #[error("the satellite has restarted since the confirmation of command {0} was requested; confirm it again")]
@@ -135,6 +145,8 @@ impl CommandRefusal {
             Self::MemberUnreported { .. } => "member-unreported",
             Self::CancellationRequested { .. } => "cancellation-requested",
             Self::Finished { .. } => "too-late",
+            Self::Repeated { .. } => "repeated",
+            Self::RepetitionUnknown { .. } | Self::RepetitionUnchecked { .. } => "repetition-unknown",
             Self::NotHeld { .. } => "not-held",
             Self::WrongBoot(_) => "wrong-boot",
             Self::NotCancellable(_) => "not-cancellable",

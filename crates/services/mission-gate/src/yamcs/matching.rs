@@ -10,6 +10,9 @@ const ENTRY_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long an entry that was sent waits for its packet.
 pub(super) const PACKET_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// A restart of Yamcs leaves the commands that a link still held as released for good. A slow link sends one within this time.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(30);
+
 /// An entry of one of the gate's ports that has no order and no result yet.
 pub(super) struct Candidate {
     pub entry: HistoryEntry,
@@ -18,6 +21,8 @@ pub(super) struct Candidate {
     pub restart_times_ms: Option<RangeInclusive<i64>>,
     /// For how long scans have returned it as sent.
     pub sent_age: Duration,
+    /// For how long scans have returned it as released, and no earlier entry as newly sent.
+    pub released_age: Duration,
 }
 
 pub(super) struct PacketView<'a> {
@@ -39,7 +44,7 @@ pub(super) enum Decision {
 }
 
 impl Candidate {
-    fn get_send_time_ms(&self) -> Option<i64> {
+    pub fn get_send_time_ms(&self) -> Option<i64> {
         if let SendState::Sent { time_ms } = self.entry.state { Some(time_ms) } else { None }
     }
 
@@ -99,7 +104,9 @@ pub(super) fn match_packets(candidates: &[Candidate], packets: &[PacketView]) ->
             && Packet::parse_first(binary).is_ok_and(|packet| packet.get_bytes() == binary)
         {
             decisions.push(Decision::Issue { candidate_index, packet_index: None });
-        } else if candidate.sent_age >= PACKET_TIMEOUT && !waiting_ports.contains(&candidate.port_index) {
+        } else if (candidate.sent_age >= PACKET_TIMEOUT || candidate.released_age >= RELEASE_TIMEOUT)
+            && !waiting_ports.contains(&candidate.port_index)
+        {
             decisions.push(Decision::FailEntry(candidate_index));
         }
     }
@@ -119,7 +126,8 @@ mod tests {
     fn create_candidate(binary: &[u8], state: SendState, sent_age_s: u64) -> Candidate {
         let (id, name, binary) = (String::new(), String::new(), binary.to_vec());
         let entry = HistoryEntry { id, name, generation_ms: 0, state, username: None, comment: None, binary };
-        Candidate { entry, port_index: 0, restart_times_ms: Some(100..=200), sent_age: Duration::from_secs(sent_age_s) }
+        let (sent_age, released_age) = (Duration::from_secs(sent_age_s), Duration::ZERO);
+        Candidate { entry, port_index: 0, restart_times_ms: Some(100..=200), sent_age, released_age }
     }
 
     fn create_sent(binary: &[u8], time_ms: i64) -> Candidate {
@@ -149,6 +157,13 @@ mod tests {
         assert_eq!(match_packets(&[create_sent(PACKET, 201)], &[]), []);
         let candidates = [create_overdue(PACKET, 201), create_sent(PACKET, 300)];
         assert_eq!(match_packets(&candidates, &[create_packet(PACKET, 0)]), [FailEntry(0), create_issue(1, 0)]);
+    }
+
+    #[test]
+    fn fail_released_entry_that_no_link_sends() {
+        let create_released =
+            |released_age| Candidate { released_age, ..create_candidate(PACKET, SendState::Released, 0) };
+        assert_eq!(match_packets(&[RELEASE_TIMEOUT / 2, RELEASE_TIMEOUT].map(create_released), &[]), [FailEntry(1)]);
     }
 
     #[test]

@@ -16,6 +16,8 @@ mod scanner;
 pub(crate) use api::YamcsApi;
 pub use config::YamcsConfig;
 pub(crate) use config::check_command_prefixes;
+#[cfg(test)]
+pub(crate) use records::ScanCursor;
 pub(crate) use records::{FIRST_YAMCS_KEY, RecordState, YamcsState};
 pub(crate) use reporter::report_progress;
 pub(crate) use scanner::{ArrivedPacket, HistoryScanner, PacketInbox};

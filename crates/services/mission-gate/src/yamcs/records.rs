@@ -1,7 +1,9 @@
 //! What the queue stores about Yamcs's history.
 
-use crate::queue::QueueUpdate;
+use super::config::has_prefix;
+use crate::queue::{Queue, QueueUpdate};
 use borsh::{BorshDeserialize, BorshSerialize};
+use orbital_client::OutboxError;
 use orbital_protocol::{CommandId, MissionTime, NodeId, codec};
 use std::collections::BTreeMap;
 
@@ -54,6 +56,12 @@ pub(crate) struct YamcsState {
     last_key: u64,
 }
 
+impl ScanCursor {
+    pub fn has_served(&self, satellite: NodeId, command_name: &str) -> bool {
+        self.prefixes.iter().any(|(other, prefix)| *other == satellite && has_prefix(command_name, prefix))
+    }
+}
+
 impl YamcsState {
     pub fn load_metadata(&mut self, key: u64, bytes: &[u8]) -> Result<(), codec::DecodeError> {
         if key == FIRST_YAMCS_KEY {
@@ -84,6 +92,17 @@ impl YamcsState {
     }
 }
 
+impl Queue {
+    /// Makes the next scan of the commands of the selected satellites a first one, which issues no entry without its packet.
+    pub async fn forget_yamcs_prefixes(&self, is_selected: impl Fn(NodeId) -> bool) -> Result<(), OutboxError> {
+        let Some(mut cursor) = self.read_state(|state| state.yamcs.cursor.clone()) else { return Ok(()) };
+        if cursor.prefixes.extract_if(.., |(satellite, _)| is_selected(*satellite)).count() == 0 {
+            return Ok(());
+        }
+        self.outbox.wait_until_durable(self.update_state(|update| update.set_yamcs_cursor(cursor))).await
+    }
+}
+
 impl QueueUpdate<'_> {
     /// Replaces any record with the same `id`, and returns the key.
     pub fn set_yamcs_record(&mut self, record: YamcsRecord) -> u64 {
@@ -111,5 +130,17 @@ impl QueueUpdate<'_> {
     pub fn set_yamcs_cursor(&mut self, cursor: ScanCursor) {
         self.outbox.set_metadata(FIRST_YAMCS_KEY, Some(codec::encode_versioned(FORMAT_VERSION, &cursor)));
         self.state.yamcs.cursor = Some(cursor);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn serve_entry_that_any_stored_prefix_covers() {
+        let cursor = ScanCursor { time_ms: 0, prefixes: vec![(NodeId(1), "/satellite/heater".into())] };
+        assert!(cursor.has_served(NodeId(1), "/satellite/heater/on"));
+        assert!(!cursor.has_served(NodeId(1), "/satellite/burn") && !cursor.has_served(NodeId(2), "/satellite/heater"));
     }
 }

@@ -8,7 +8,6 @@ use crate::queue::{Queue, QueuedCommand};
 use futures::{StreamExt, stream};
 use orbital_client::{Client, ClientError};
 use orbital_config::{MissionClock, UtcScale};
-use orbital_protocol::OutcomeKind;
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
@@ -131,10 +130,8 @@ impl Reporter<'_> {
         };
         let status = self.client.derive_status(&report, &Default::default(), now);
         // While its port holds it as open, the gate can issue the packet of a blocked command again.
-        let may_be_repeated = report.get_terminal_outcome().is_none_or(|kind| kind == OutcomeKind::PredecessorFailed)
-            && report.find_authorized_cancellation().is_none()
-            && now <= report.command.order.get_start_deadline()
-            && self.queue.read_state(|state| state.open_commands.values().any(has_key));
+        let may_be_repeated = report.may_be_repeated(now)
+            && self.queue.read_state(|state| state.open_commands.list_all_commands().any(has_key));
         let explanation = self.client.explain_command(&report, Default::default(), now).text;
         Ok(Progress::from_report(&report, &status, explanation, status.is_settled && !may_be_repeated))
     }

@@ -7,7 +7,7 @@ use super::config::has_prefix;
 use super::matching::{Candidate, Decision, PacketView, match_packets};
 use super::records::{RecordState, ScanCursor, YamcsRecord};
 use crate::failures::FailureCounter;
-use crate::queue::{Queue, QueueState, QueuedCommand};
+use crate::queue::{Queue, QueuedCommand};
 use crate::{CommandPort, GateEvent};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -57,6 +57,16 @@ pub(crate) struct PacketInbox {
 }
 
 impl PacketInbox {
+    fn is_full(&self) -> bool {
+        self.packets.borrow().len() >= MAX_PACKET_COUNT
+    }
+
+    pub async fn wait_for_capacity(&self) {
+        while self.is_full() {
+            sleep(BUSY_SCAN_INTERVAL).await;
+        }
+    }
+
     /// Returns `false` if the inbox is full.
     pub fn push_packet(&self, packet: ArrivedPacket) -> bool {
         let mut packets = self.packets.borrow_mut();
@@ -77,18 +87,20 @@ pub(crate) struct HistoryScanner<'a> {
     /// When the ports were opened.
     pub start_instant: Instant,
     pub create_command: &'a dyn Fn(ArrivedPacket) -> QueuedCommand,
+    /// Takes the index of a port.
+    pub has_capacity: &'a dyn Fn(usize) -> bool,
     pub log_event: &'a dyn Fn(&GateEvent),
 }
 
 impl HistoryScanner<'_> {
     pub async fn follow_history(&self) -> Infallible {
         let previous_run = self.queue.read_state(|state| state.yamcs.cursor.clone());
-        let mut sent_instants = BTreeMap::new();
+        let mut state_instants = BTreeMap::new();
         let mut failures = FailureCounter::default();
         let mut next_full_scan = Instant::now();
         loop {
             let is_full = Instant::now() >= next_full_scan || !self.inbox.packets.borrow().is_empty();
-            let result = self.scan_history(previous_run.as_ref(), &mut sent_instants, is_full).await;
+            let result = self.scan_history(previous_run.as_ref(), &mut state_instants, is_full).await;
             if is_full && result.is_ok() {
                 next_full_scan = Instant::now() + FULL_SCAN_INTERVAL;
             }
@@ -103,29 +115,33 @@ impl HistoryScanner<'_> {
         }
     }
 
-    /// `sent_instants` has, for each entry that is sent and undecided, when a scan first showed that.
+    /// `state_instants` has, for each entry that is released or sent and undecided, when a scan first showed that state.
     async fn scan_history(
         &self,
         previous_run: Option<&ScanCursor>,
-        sent_instants: &mut BTreeMap<String, Instant>,
+        state_instants: &mut BTreeMap<String, (SendState, Instant)>,
         is_full: bool,
     ) -> anyhow::Result<()> {
         let packets = self.inbox.packets.borrow().clone();
+        if self.inbox.is_full() {
+            // The packets of the other entries wait in their sockets.
+            state_instants.values_mut().for_each(|(_, instant)| *instant = Instant::now());
+        }
         let scan_instant = Instant::now();
         let now_ms = self.api.fetch_time_ms().await?;
         let start_ms = now_ms - scan_instant.duration_since(self.start_instant).as_millis() as i64;
         let cursor_ms = self.queue.read_state(|state| Some(state.yamcs.cursor.as_ref()?.time_ms.min(now_ms)));
         let scan_start_ms = cursor_ms.unwrap_or(now_ms - FIRST_SCAN_MS) - SCAN_OVERLAP_MS;
-        let entries = self.read_entries(scan_start_ms, |id| is_full || sent_instants.contains_key(id)).await?;
+        let entries = self.read_entries(scan_start_ms, |id| is_full || state_instants.contains_key(id)).await?;
         let mut candidates = Vec::new();
         let mut records = Vec::new();
         for entry in entries.into_values() {
-            let Some((port_index, prefix)) = self.find_port(&entry.name) else { continue };
+            let Some(port_index) = self.find_port(&entry.name) else { continue };
             let state = self.queue.read_state(|state| Some(state.yamcs.find_record(&entry.id)?.state.clone()));
             let send_ms = if let SendState::Sent { time_ms } = entry.state { Some(time_ms) } else { None };
             // Before its first scan, a gate may have issued the packet without the history.
-            let served_prefix = (self.ports[port_index].satellite, prefix.clone());
-            let was_served = previous_run.is_some_and(|cursor| cursor.prefixes.contains(&served_prefix));
+            let satellite = self.ports[port_index].satellite;
+            let was_served = previous_run.is_some_and(|cursor| cursor.has_served(satellite, &entry.name));
             let is_foreign = !was_served && send_ms.is_some_and(|time_ms| time_ms < start_ms - SCAN_OVERLAP_MS);
             match state {
                 None | Some(RecordState::Waiting) if entry.state == SendState::Closed || is_foreign => {
@@ -133,18 +149,34 @@ impl HistoryScanner<'_> {
                 }
                 None | Some(RecordState::Waiting) => {
                     records.extend(state.is_none().then(|| create_record(&entry, RecordState::Waiting)));
-                    let sent_instant =
-                        send_ms.map(|_| *sent_instants.entry(entry.id.clone()).or_insert(Instant::now()));
-                    let sent_age =
-                        sent_instant.map_or(Duration::ZERO, |instant| scan_instant.saturating_duration_since(instant));
+                    let mut age = Duration::ZERO;
+                    if entry.state != SendState::Queued {
+                        let known = state_instants.entry(entry.id.clone()).or_insert((entry.state, Instant::now()));
+                        if known.0 != entry.state {
+                            *known = (entry.state, Instant::now());
+                        }
+                        age = scan_instant.saturating_duration_since(known.1);
+                    }
+                    let (sent_age, released_age) =
+                        if send_ms.is_some() { (age, Duration::ZERO) } else { (Duration::ZERO, age) };
                     let restart_times_ms = was_served.then_some(start_ms - MAX_RESTART_MS..=start_ms);
-                    candidates.push(Candidate { entry, port_index, restart_times_ms, sent_age });
+                    candidates.push(Candidate { entry, port_index, restart_times_ms, sent_age, released_age });
                 }
                 Some(_) => {}
             }
         }
+        // A link that has just sent an entry still works on the later ones.
+        let sent = candidates.iter().filter(|candidate| candidate.get_send_time_ms().is_some());
+        if let Some(sent_ms) = sent.map(|candidate| candidate.entry.generation_ms).min() {
+            for candidate in &mut candidates {
+                if candidate.entry.state == SendState::Released && candidate.entry.generation_ms >= sent_ms {
+                    candidate.released_age = Duration::ZERO;
+                    state_instants.insert(candidate.entry.id.clone(), (SendState::Released, Instant::now()));
+                }
+            }
+        }
         let ids = BTreeSet::from_iter(candidates.iter().map(|candidate| &candidate.entry.id));
-        sent_instants.retain(|id, _| ids.contains(id));
+        state_instants.retain(|id, _| ids.contains(id));
         if self.queue.read_state(|state| state.is_closed) {
             return Ok(());
         }
@@ -161,7 +193,9 @@ impl HistoryScanner<'_> {
         let decisions = match_packets(&candidates, &Vec::from_iter(views));
         for decision in decisions {
             match decision {
-                Decision::Issue { .. } if !self.queue.read_state(QueueState::has_command_capacity) => break,
+                // Capacity only shrinks here, so the port's later decisions wait too.
+                Decision::Issue { candidate_index, .. }
+                    if !(self.has_capacity)(candidates[candidate_index].port_index) => {}
                 Decision::Issue { candidate_index, packet_index } => {
                     used_indexes.extend(packet_index);
                     let packet = packet_index.map(|index| packets[index].0.clone());
@@ -176,7 +210,14 @@ impl HistoryScanner<'_> {
         }
         let mut indexes = 0..;
         self.inbox.packets.borrow_mut().retain(|_| indexes.next().is_some_and(|index| !used_indexes.contains(&index)));
-        self.advance_cursor(now_ms, sent_instants);
+        // Under the new cursor, a restart would issue an entry that an earlier gate may have issued without the history.
+        let may_be_foreign = |candidate: &Candidate| {
+            candidate.restart_times_ms.is_none()
+                && candidate.get_send_time_ms().is_some_and(|time_ms| time_ms <= start_ms)
+        };
+        if !candidates.iter().any(may_be_foreign) {
+            self.advance_cursor(now_ms, state_instants);
+        }
         Ok(())
     }
 
@@ -203,10 +244,8 @@ impl HistoryScanner<'_> {
         Ok(entries)
     }
 
-    fn find_port(&self, command_name: &str) -> Option<(usize, &String)> {
-        self.ports.iter().enumerate().find_map(|(index, port)| {
-            Some((index, port.yamcs_commands.iter().find(|prefix| has_prefix(command_name, prefix))?))
-        })
+    fn find_port(&self, command_name: &str) -> Option<usize> {
+        self.ports.iter().position(|port| port.yamcs_commands.iter().any(|prefix| has_prefix(command_name, prefix)))
     }
 
     fn queue_command(&self, candidate: &Candidate, packet: Option<ArrivedPacket>, now_ms: i64) {
@@ -258,7 +297,11 @@ impl HistoryScanner<'_> {
             self.queue.update_state(|update| _ = update.set_yamcs_record(create_record(entry, RecordState::Finished)));
             return;
         }
-        let cause = if was_sent_earlier { "it was sent while the gate was down" } else { "its packet has not arrived" };
+        let cause = match entry.state {
+            SendState::Released => "no link of Yamcs has sent it",
+            _ if was_sent_earlier => "it was sent while the gate was down",
+            _ => "its packet has not arrived",
+        };
         let reason = format!("The gate has not issued it: {cause}. Send it again, unless another link has carried it.");
         self.fail_command(entry, &self.restore_packet(candidate, start_ms), reason);
     }
@@ -281,7 +324,7 @@ impl HistoryScanner<'_> {
     }
 
     /// Also removes the records that no scan needs any more.
-    fn advance_cursor(&self, time_ms: i64, sent_instants: &BTreeMap<String, Instant>) {
+    fn advance_cursor(&self, time_ms: i64, state_instants: &BTreeMap<String, (SendState, Instant)>) {
         let list_prefixes = |port: &CommandPort| {
             Vec::from_iter(port.yamcs_commands.iter().map(|prefix| (port.satellite, prefix.clone())))
         };
@@ -297,7 +340,7 @@ impl HistoryScanner<'_> {
             let old_records = records.filter(|(_, record)| record.generation_ms < time_ms - SCAN_OVERLAP_MS);
             let finished = old_records.clone().filter(|(_, record)| record.state == RecordState::Finished);
             let unsent = old_records
-                .filter(|(_, record)| record.state == RecordState::Waiting && !sent_instants.contains_key(&record.id));
+                .filter(|(_, record)| record.state == RecordState::Waiting && !state_instants.contains_key(&record.id));
             let keys = Vec::from_iter(finished.chain(unsent.rev().skip(MAX_WAITING_COUNT)).map(|(key, _)| *key));
             keys.into_iter().for_each(|key| update.remove_yamcs_record(key));
             update.set_yamcs_cursor(ScanCursor { time_ms, prefixes });

@@ -1,0 +1,103 @@
+//! What an ordered port takes from the status of a command.
+
+use orbital_client::{CommandReport, CommandStage, EntryLocation};
+use orbital_protocol::{CommandId, CommandOrder, Hash, MissionTime, NodeId, OutcomeKind, RootState};
+
+/// After the last start time of a command without an approval, its port waits this much mission time for a gateway's or the
+/// target's entries about it.
+const EXPIRY_DELAY_MS: u64 = 600_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Progress {
+    /// It can still start.
+    Open,
+    /// It is not expected to start any more, and a later read may show how it has ended.
+    Unknown,
+    /// It starts no more, and may have succeeded. Only the outcome of a successor will show that.
+    Ended,
+    Succeeded,
+    /// It never succeeds, so none of its successors has run or will.
+    Unsuccessful,
+    /// The same, and only its predecessor has kept it from running.
+    Blocked,
+}
+
+impl Progress {
+    pub fn is_stopped(self) -> bool {
+        matches!(self, Self::Unsuccessful | Self::Blocked)
+    }
+
+    pub fn from_report(report: &CommandReport, state: &RootState, now: MissionTime) -> Self {
+        let order = &report.command.order;
+        let status = report.derive_status(state, &Default::default(), now);
+        let is_obsolete = report.is_for_earlier_incarnation(state);
+        let has_never_run =
+            (status.is_terminal || is_obsolete) && !status.may_have_run && report.unread_centers.is_empty();
+        let is_stopped = has_never_run || status.successor_obstacle.is_some_and(|obstacle| obstacle.is_final);
+        let is_just_expired = status.stage == CommandStage::WindowEnded
+            && report.outcomes.is_empty()
+            && now <= order.get_start_deadline().add_ms(EXPIRY_DELAY_MS);
+        let started_member = report.group.as_ref().and_then(|group| group.find_started_member());
+        match report.get_terminal_outcome() {
+            Some(kind) if kind.is_success() => Self::Succeeded,
+            Some(OutcomeKind::PredecessorFailed) => Self::Blocked,
+            _ if (is_stopped && !is_just_expired) || started_member.is_some() => Self::Unsuccessful,
+            Some(_) => Self::Ended,
+            None if is_obsolete || (now > order.not_after && report.was_approved()) => Self::Ended,
+            None if now > order.get_start_deadline() || status.stage == CommandStage::Orphaned => Self::Unknown,
+            None => Self::Open,
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct CommandView {
+    pub progress: Progress,
+    /// Whether a cancellation has had authority over it.
+    pub is_cancelled: bool,
+    pub is_signed: bool,
+    /// Whether its target has ended it for a cause of its own, or has lost its disk since.
+    pub is_void: bool,
+    /// Whether operators have signed a replacement of it or an alternative to it.
+    pub has_other_member: bool,
+    /// The other members of its group that may yet succeed.
+    pub open_members: Vec<CommandOrder>,
+    /// The one of those that the last decision lets run, if it can still start.
+    pub chosen_member: Option<CommandId>,
+    /// See [`CommandReport::get_repetition_center`].
+    pub repetition_center: NodeId,
+    pub unread_centers: Vec<NodeId>,
+    pub location: EntryLocation,
+    pub leaf_hash: Hash,
+}
+
+impl CommandView {
+    /// `find_progress` is asked about the other members of the command's group.
+    pub fn from_report(
+        report: &CommandReport,
+        find_progress: impl Fn(CommandId) -> Progress,
+        state: &RootState,
+        now: MissionTime,
+    ) -> Self {
+        let members = report.list_other_members();
+        let open_members =
+            members.filter(|member| matches!(find_progress(member.get_id()), Progress::Open | Progress::Unknown));
+        let decision = report.group.as_ref().and_then(|group| group.find_last_decision());
+        let chosen_member = decision.and_then(|decision| decision.get_chosen_member());
+        let is_own_outcome = |kind| kind != OutcomeKind::PredecessorFailed;
+        Self {
+            progress: Progress::from_report(report, state, now),
+            is_cancelled: report.has_had_cancellation(),
+            is_signed: !report.signers.is_empty(),
+            is_void: report.get_terminal_outcome().is_some_and(is_own_outcome)
+                || report.is_for_earlier_incarnation(state),
+            has_other_member: report.list_other_members().next().is_some(),
+            open_members: open_members.map(|member| member.get_order().clone()).collect(),
+            chosen_member: chosen_member.filter(|id| *id != report.id && find_progress(*id) == Progress::Open),
+            repetition_center: report.get_repetition_center(&state.registry),
+            unread_centers: report.unread_centers.clone(),
+            location: report.location,
+            leaf_hash: report.leaf_hash,
+        }
+    }
+}
