@@ -141,7 +141,7 @@ groups:
         for: 2m
         labels: { severity: critical }
         annotations:
-          summary: "A cancellation is not expected on satellite {{ $labels.satellite }} before its command starts."
+          summary: "A cancellation or replacement is not expected on satellite {{ $labels.satellite }} before its command starts."
           runbook_url: '{{ or $externalLabels.docs_url "docs" }}/runbook.md#a-cancellation-may-be-late'
       - alert: OrbitalCommandOverdue
         expr: orbital_commands_overdue > 0

@@ -4,7 +4,7 @@
 
 **Cause.** The check for later runs read only logged outcomes.
 
-**Fix.** It also takes the satellite's open commands whose status says that they may have run.
+**Fix.** It also takes the satellite's open commands whose status says that they may have run, and any run that was logged after the period and that the proof does not name, since a slow clock dates it earlier.
 
 **Cost.** One more scan, of the open commands.
 

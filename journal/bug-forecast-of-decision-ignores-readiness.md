@@ -5,6 +5,7 @@
 **Cause.** The forecast took "on board" for "ready", and covered only the decision's own order.
 
 **Fix.** Only a packet without a predecessor is ready once accepted. A selection is forecast together with its command, under the group's deadline. The command that a late decision should end warns that it runs.
+A rival that has not been sent cannot start before the target's next contact, so the deadline is no earlier: an independent tester (a model) found an untimed burn that read as running and was replaced.
 The dry run of a selection has no such forecast.
 
 **Cost.** A second round of gateway requests for a command with an open decision.

@@ -5,7 +5,7 @@
 **Cause.** The status counted every selection that had been deliverable, and every one that any boot had executed.
 
 **Fix.** A contested or orphaned decision gives `decision-uncertain`, and its alternative awaits a selection. A selection counts only if it was executed after the alternative's last hold.
-The ground cannot tell whether the old disk had it, so it asks again in both cases.
+The ground cannot tell whether the old disk had it, so `selection-uncertain` says that it may run, and asks again. A first version said `unselected`, which an independent tester (a model) showed to be false with a newer disk.
 
 **Cost.** None.
 

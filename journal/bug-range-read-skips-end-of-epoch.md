@@ -4,7 +4,7 @@
 
 **Cause.** The server named the next epoch as soon as its head had one. The center logs in the old epoch until it learns of that.
 
-**Fix.** The next epoch follows only a closing entry, or a log that the root had closed before its size was read. Otherwise the range ends. The Python client still takes the server's word for the end of an epoch, as it does for the end of the log.
+**Fix.** The next epoch follows only a closing entry, or a log that the root had closed before its size was read. Otherwise the range ends, or fails if the next epoch has entries: a second independent tester (a model) showed that a rebuilt center logs in its new epoch before `close-epoch`. The Python client still takes the server's word for the end of an epoch, as it does for the end of the log.
 
 **Cost.** One read at the end of an epoch that is closing.
 

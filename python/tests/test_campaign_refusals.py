@@ -51,7 +51,7 @@ def test_reserve_no_capacity_for_refused_campaign(private_deployment, tmp_path):
 
     def issue_campaign(satellites):
         path = write_campaign(tmp_path / "timed.toml", satellites, 120, packet)
-        path.write_text(path.read_text().replace("[[step]]", '[[step]]\nexecute_at = "T+301000s"'))
+        path.write_text(path.read_text().replace("[[step]]", '[[step]]\nexecute_at = "T+101800s"'))
         return private_deployment.run_orbital("campaign", "issue", path, "--as", "operator-2", check=False)
 
     for _ in range(3):

@@ -55,6 +55,27 @@ fn forecast_selection_by_image_of_its_alternative_and_warn_that_default_runs() {
 }
 
 #[test]
+fn expect_replacement_of_untimed_burn_to_precede_it_in_their_common_pass() {
+    let cluster = TestCluster { directory: tempfile::tempdir().unwrap() };
+    // Satellite 3 has passes only from the sixth hour on.
+    let format_pass = |slot: u32| {
+        let (satellite, period) = (1 + slot % 4, format!("+{} +{}", 600 * slot, 600 * slot + 480));
+        format!("a contact {period} 1001 {satellite} 2000\na contact {period} {satellite} 1001 2000\n")
+    };
+    cluster.write_file(
+        "plan.ionrc",
+        String::from_iter((0..400).filter(|slot| slot % 4 != 2 || *slot > 36).map(format_pass)),
+    );
+    get_stdout(cluster.run_orbital("cluster init --satellite-count 4 --center-count 1 --plan plan.ionrc --speed 1"));
+    get_stdout(cluster.run_orbital("cluster up --only validator,gateway"));
+    let old = cluster.approve_new_command(BURN);
+    let new = cluster.approve_new_command(&format!("--satellite 3 --apid 0x100 --data 02 --replaces {old}"));
+    let forecast = wait_for_forecast(&cluster, &new);
+    assert!(forecast["on_time_probability"].as_f64() > Some(0.5), "{forecast:#}");
+    assert_eq!(cluster.run_json(&format!("command status {old}"))["explanation"]["is_decision_late"], false);
+}
+
+#[test]
 fn deny_no_burn_behind_long_sequence() {
     let cluster = start_ground();
     let steps = String::from_iter(

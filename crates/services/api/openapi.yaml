@@ -812,7 +812,7 @@ components:
                   kind:
                     enum: [cancelled, contested, fork-lost, epoch-closed, unapprovable, deadline-passed, wrong-incarnation, voided, voiding-pending, outside-limits,
                            cancellation-pending, cancellation-uncertain, cancellation-voided, predecessor-stopped, image-missing, stalled,
-                           approval-orphaned, voided-copy-sent, preempted, decision-pending, decision-uncertain, unselected, selection-pending]
+                           approval-orphaned, voided-copy-sent, preempted, decision-pending, decision-uncertain, selection-uncertain, unselected, selection-pending]
                   text: { type: string }
             forecast_state: { enum: [available, none, unknown], description: "`unknown`: it could have a forecast, but an input was not read." }
             warnings: { type: array, description: The sentences of `text` that apply even beside a forecast., items: { type: string } }

@@ -1,7 +1,7 @@
 """The console shows which command of a group will run, and by when a selection is due."""
 
 import pytest
-from conftest import BURN, CENTER, SATELLITES, run_deployment, wait_until
+from conftest import BURN, run_deployment, wait_until
 
 from .test_signing import start_review
 
@@ -9,28 +9,23 @@ HOUR_MS = 3_600_000
 
 
 @pytest.fixture
-def distant_pass_deployment(tmp_path):
-    """Mission time is wall time, and the first pass is after 20 hours."""
-    plan = "".join(
-        f"a contact +{600 * slot} +{600 * slot + 480} {sender} {receiver} 2000\n"
-        for slot in range(120, 1440)
-        for sender, receiver in ((CENTER, SATELLITES[slot % 4]), (SATELLITES[slot % 4], CENTER))
-    )
-    yield from run_deployment(tmp_path, speed=1, plan=plan)
+def real_time_deployment(tmp_path):
+    yield from run_deployment(tmp_path, speed=1)
 
 
-def test_show_deadline_and_burn_of_selection_and_that_default_will_run(distant_pass_deployment, page):
-    deployment = distant_pass_deployment
+def test_show_deadline_and_burn_of_selection_and_that_default_will_run(real_time_deployment, page):
+    deployment = real_time_deployment
     operator, approver = (deployment.create_client(name) for name in ("operator-1", "operator-2"))
-    default = operator.issue_command(1, BURN, execute_at_ms=9 * HOUR_MS)
+    default = operator.issue_command(1, BURN, execute_at_ms=4 * HOUR_MS)
     approver.approve_command(default)
-    alternative = operator.issue_command(1, BURN[:-1] + b"\x77", alternative_to=default, execute_at_ms=30 * HOUR_MS)
+    # The image needs ten passes, or over six hours.
+    alternative = operator.issue_software_load(1, bytes(8_000_000), alternative_to=default, execute_at_ms=30 * HOUR_MS)
     approver.approve_command(alternative)
     selection = operator.select_command(alternative)
-    assert operator.get_command(selection).explanation["decision_deadline_ms"] == 9 * HOUR_MS
+    assert operator.get_command(selection).explanation["decision_deadline_ms"] == 4 * HOUR_MS
 
     start_review(page, deployment, "operator-2", selection, "Approve")
-    page.expect_text(".order", (BURN[:-1] + b"\x77").hex())
+    page.expect_text(".order", "software-load of")
     page.expect_text("#review", "It must be on board and ready by")
     approver.select_command(alternative)
     wait_until(lambda: operator.get_command(default).explanation["is_decision_late"])

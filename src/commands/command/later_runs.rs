@@ -4,7 +4,8 @@ use super::CommandView;
 use crate::commands::client_session::ClientSession;
 use orbital_client::{CommandReport, CommandScope};
 use orbital_history::{HistoryQuery, HistorySummary, is_execution};
-use orbital_protocol::{CommandClass, Outcome};
+use orbital_protocol::CommandClass;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 const MAX_NAMED_COMMAND_COUNT: usize = 10;
@@ -33,8 +34,13 @@ pub async fn find_later_runs(
     };
     let (mut reports, mut open_reports) =
         futures::join!(list_reports(CommandScope::Since(summary.to)), list_reports(CommandScope::OpenAt(summary.to)));
-    let is_later_run = |outcome: &Outcome| is_execution(outcome) && outcome.time > summary.to;
-    reports.retain(|report| report.outcomes.iter().any(is_later_run));
+    let adjacent_ids = summary.adjacent_runs.iter().map(|run| run.id);
+    let named_ids = BTreeSet::from_iter(summary.commands.iter().map(|command| command.id).chain(adjacent_ids));
+    reports.retain(|report| {
+        // A slow clock dates a later run within the period.
+        let is_logged_later = report.get_end_logging_time() > Some(summary.to) && !named_ids.contains(&report.id);
+        report.outcomes.iter().any(|outcome| is_execution(outcome) && (outcome.time > summary.to || is_logged_later))
+    });
     // Until the next downlink, a run has no outcome on the ground.
     let now = session.get_time()?;
     open_reports.retain(|report| {

@@ -21,6 +21,7 @@ fn create_subject(
         _ => ForecastSubject::from_request(&order.request),
     };
     subject.decision_deadline = group.find_decision_deadline(decision);
+    subject.are_rivals_unsent = !group.has_sent_rival(decision);
     subject
 }
 
@@ -72,9 +73,16 @@ impl Client {
                     progress.hypothetical_forecast = limit_forecast(progress.hypothetical_forecast, choice);
                 }
                 forecasts => {
-                    let mut warnings = forecasts.into_iter().flatten().flatten().map(|forecast| forecast.warning);
-                    progress.is_decision_late =
-                        warnings.any(|warning| warning == Some(WindowWarning::ExpectedToMissWindow));
+                    // The command may itself be too late, or arrive together with the decision, which then precedes it.
+                    let own = progress
+                        .hypothetical_forecast
+                        .filter(|own| own.warning != Some(WindowWarning::ExpectedToMissWindow));
+                    let start = own.and_then(|own| own.executed.expected);
+                    let is_late = |other: Forecast| {
+                        other.warning == Some(WindowWarning::ExpectedToMissWindow)
+                            && start.is_some_and(|start| other.executed.expected.is_none_or(|time| time > start))
+                    };
+                    progress.is_decision_late = forecasts.into_iter().flatten().flatten().any(is_late);
                 }
             }
         }

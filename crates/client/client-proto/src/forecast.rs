@@ -94,6 +94,8 @@ pub(crate) struct ForecastSubject {
     status: Option<CommandStatus>,
     /// See [`orbital_history::CommandGroup::find_decision_deadline`].
     pub decision_deadline: Option<MissionTime>,
+    /// Whether no command that its decision ends has been sent. None can then start before the target's next contact.
+    pub are_rivals_unsent: bool,
 }
 
 impl ForecastSubject {
@@ -108,6 +110,7 @@ impl ForecastSubject {
             evidence: StatusEvidence::default(),
             status: None,
             decision_deadline: None,
+            are_rivals_unsent: false,
         }
     }
 
@@ -126,7 +129,11 @@ impl ForecastSubject {
         let is_ready_on_board =
             matches!(command.order.action, CommandAction::Packet { .. }) && command.order.predecessor.is_none();
         let group = report.group.as_ref().filter(|_| report.outcomes.is_empty() || !is_ready_on_board);
-        Self { decision_deadline: group.and_then(|group| group.find_decision_deadline(&command.order)), ..subject }
+        Self {
+            decision_deadline: group.and_then(|group| group.find_decision_deadline(&command.order)),
+            are_rivals_unsent: group.is_some_and(|group| !group.has_sent_rival(&command.order)),
+            ..subject
+        }
     }
 
     pub fn from_request(request: &CommandRequest) -> Self {
@@ -277,6 +284,12 @@ impl Client {
         let absent_count =
             self.count_absent_endorsers(registry, &reports, has_draft.then_some(&gateways.link_reports)).await;
         subjects.extend(other_subjects);
+        for subject in subjects.iter_mut().filter(|subject| subject.are_rivals_unsent) {
+            let mut contacts = plan.get_contacts().iter();
+            let next = contacts.find(|contact| contact.receiver == subject.order.satellite && contact.end > now);
+            let arrival = next.map_or(now, |contact| contact.start.max(now));
+            subject.decision_deadline = subject.decision_deadline.map(|deadline| deadline.max(arrival));
+        }
         let subjects = sort_topologically(subjects, |subject| (subject.id, &subject.order));
         let is_draft_voided = |subject: &ForecastSubject| {
             subject.status.is_none() && gateways.is_voided_by_pending_rejoin(&subject.order, &head.state)

@@ -41,6 +41,7 @@ pub(crate) struct Header {
     pub number: usize,
     /// `CREATION_DATE`, if it is present and readable.
     pub created_at: Option<Timestamp>,
+    pub has_creation_date: bool,
     /// The start of its first segment for the satellite.
     pub start: Timestamp,
 }
@@ -57,6 +58,7 @@ impl Header {
 
     fn read_field(&mut self, keyword: &str, value: &str) {
         if keyword == "CREATION_DATE" {
+            self.has_creation_date = true;
             self.created_at = TimeSystem::parse_name("UTC").and_then(|utc| utc.parse_time(value.trim())).ok();
         }
     }

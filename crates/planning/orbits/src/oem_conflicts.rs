@@ -73,13 +73,14 @@ pub(crate) fn check_overlaps(segments: &[Segment]) -> Result<(), String> {
                     "so they may describe two objects; rename one, or remove the older",
                 ));
             }
-            let is_ordered =
-                first.created_at.is_some() == second.created_at.is_some() && first.get_rank() != second.get_rank();
+            let are_dates_comparable = [first, second].iter().all(|header| header.created_at.is_some())
+                || !(first.has_creation_date || second.has_creation_date);
+            let is_ordered = are_dates_comparable && first.get_rank() != second.get_rank();
             let times = [start, earlier.validity.end.min(later.validity.end)];
             if let Some(time) =
                 times.into_iter().find(|time| !is_ordered && compute_distance_km(*time) > MAX_EQUAL_DISTANCE_KM)
             {
-                return Err(describe_conflict(time, "and no CREATION_DATE tells which is newer"));
+                return Err(describe_conflict(time, "and no readable CREATION_DATE tells which is newer"));
             }
         }
     }

@@ -150,9 +150,10 @@ fn prefer_newest_message_to_later_segment_of_older_one() {
     assert_passes_of_tle(&format!("{}{}", dated[0], dated[1]));
     assert_passes_of_tle(&format!("{}{}", dated[1], dated[0]));
     assert_passes_of_tle(&format!("{older}{newer}"));
-    for ambiguous in [format!("{}{newer}", dated[0]), older + &format_message(&states)] {
+    let unreadable = add_creation_date(&older, "Saturday") + &add_creation_date(&newer, "Sunday");
+    for ambiguous in [unreadable, format!("{}{newer}", dated[0]), older + &format_message(&states)] {
         let error = create_predictor(&ambiguous, "").err().unwrap();
-        assert!(error.contains("no CREATION_DATE tells which is newer"), "{error}");
+        assert!(error.contains("no readable CREATION_DATE tells which is newer"), "{error}");
     }
 }
 

@@ -319,8 +319,8 @@ impl Explainer<'_> {
         if self.is_decision_late() {
             let start = self.format_time(report.command.order.get_start_time());
             warnings.push(format!(
-                "WARNING: the replacement or selection is expected to take effect too late, so this command runs at \
-                 {start}. Cancel it if it must not."
+                "WARNING: the replacement or selection is expected to take effect too late, so this command runs, from \
+                 {start} on. Cancel it if it must not."
             ));
         }
         let is_blocked = report.is_blocked_packet()

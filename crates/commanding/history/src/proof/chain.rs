@@ -157,7 +157,7 @@ impl<'a> ChainWindow<'a> {
         period: &RangeInclusive<MissionTime>,
         derivation: Derivation,
     ) -> Self {
-        let is_current = derivation == Derivation::Current;
+        let is_current = derivation != Derivation::Version1;
         let earlier_count = points.iter().take_while(|logged| logged.point.time < *period.start()).count();
         let later_count = points.iter().rev().take_while(|logged| logged.point.time > *period.end()).count();
         let is_end = |index: &usize| {
@@ -200,9 +200,9 @@ impl<'a> ChainWindow<'a> {
         Self { points, last_credible_time, clock_states }
     }
 
-    /// Returns whether the heads of `boot` show a correct clock.
-    pub fn is_clock_confirmed(&self, boot: BootId) -> bool {
-        self.clock_states.get(&boot) == Some(&true)
+    /// Returns whether the heads of `boot` show a correct clock, or `None` if it has none.
+    pub fn find_clock_state(&self, boot: BootId) -> Option<bool> {
+        self.clock_states.get(&boot).copied()
     }
 }
 

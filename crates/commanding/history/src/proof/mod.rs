@@ -54,6 +54,9 @@ enum Derivation {
     /// It trusts the satellite's clock at the period's ends, and takes any logged copy of an order. It shows only that
     /// the summary in a file of version 1 is unedited.
     Version1,
+    /// The current rules, for the entries of such a file. Those lack the heads that would confirm a correct clock, so a
+    /// run that is dated outside the period is adjacent unless a head shows a wrong one.
+    Version1Gaps,
     Current,
 }
 
@@ -239,9 +242,9 @@ impl HistoryProof {
             return Err(HistoryError::WrongSummary(field));
         }
         match derivation {
-            Derivation::Current => Ok(draft.summary),
+            Derivation::Current | Derivation::Version1Gaps => Ok(draft.summary),
             Derivation::Version1 => {
-                let current = derive_draft(Derivation::Current)?.summary;
+                let current = derive_draft(Derivation::Version1Gaps)?.summary;
                 if current.is_complete && current.commands != self.summary.commands {
                     return Err(HistoryError::WrongSummary("commands"));
                 }

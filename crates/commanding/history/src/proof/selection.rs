@@ -76,7 +76,7 @@ impl<'a> Selection<'a> {
 
     /// Adds the chain and its gaps, and returns the distinct executions in the period, each with the hash of its link.
     fn add_chain(&mut self, points: &[chain::LoggedPoint<'a>]) -> Vec<(&'a Outcome, Option<Hash>)> {
-        let is_current = self.derivation == Derivation::Current;
+        let is_current = self.derivation != Derivation::Version1;
         let window = ChainWindow::select_points(self.keys, self.satellite, points, &self.period, self.derivation);
         let mut report = check_chain(window.points.iter().map(|logged| logged.point), self.period.clone());
         if let Some(last) = report.unproven_periods.last_mut()
@@ -95,7 +95,8 @@ impl<'a> Selection<'a> {
                 if !may_be_within || !known_outcomes.insert(outcome) {
                     continue;
                 }
-                if is_dated_within || !window.is_clock_confirmed(logged.point.boot) {
+                let clock_state = window.find_clock_state(logged.point.boot);
+                if is_dated_within || !clock_state.unwrap_or(self.derivation == Derivation::Version1Gaps) {
                     chained_executions.push((outcome, Some(logged.point.hash)));
                 } else {
                     let Outcome { command: id, kind, time, .. } = *outcome;
@@ -146,7 +147,7 @@ impl<'a> Selection<'a> {
         let list_times =
             |copy: &LoggedCopy<'_>| copy.command.order.extensions.issued_at.into_iter().chain([copy.logged_at]);
         let issued_at = copies.iter().flat_map(list_times).min();
-        if let Some((hash, issued_at)) = link_hash.zip(issued_at).filter(|_| self.derivation == Derivation::Current) {
+        if let Some((hash, issued_at)) = link_hash.zip(issued_at).filter(|_| self.derivation != Derivation::Version1) {
             let is_selected = |entry: &LoggedEntry| self.evidence.contains_key(&entry.location);
             if let Some(admission) = self.chain.find_admission(command, issued_at, hash, is_selected) {
                 admission.evidence.into_iter().for_each(|entry| self.add_evidence(entry));

@@ -141,6 +141,16 @@ impl CommandGroup {
         self.orders.iter().filter(move |order| order.choice == Some(member) && order.request.is_authorized)
     }
 
+    /// Returns whether a log shows an uplink or an outcome of a member that `decision` would end.
+    pub fn has_sent_rival(&self, decision: &CommandOrder) -> bool {
+        let chosen =
+            if let CommandAction::Select { choice } = decision.action { choice } else { Some(decision.compute_id()) };
+        let is_unsent = |member: &GroupOrder| {
+            matches!(member.request.stage, CommandStage::AwaitingRoot | CommandStage::AwaitingUplink)
+        };
+        self.list_members().any(|member| member.is_open() && Some(member.get_id()) != chosen && !is_unsent(member))
+    }
+
     /// Returns the time by which `decision` must take effect: the first start time of another member that runs without it.
     pub fn find_decision_deadline(&self, decision: &CommandOrder) -> Option<MissionTime> {
         let chosen = match decision.action {

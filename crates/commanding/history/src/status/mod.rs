@@ -188,7 +188,8 @@ impl CommandReport {
         if is_held && !is_blocked && !(status.may_have_run && self.may_have_confirmation_on_board()) {
             return Some(AwaitedEvent::Confirmation);
         }
-        let is_unselected = obstacle == Some(&Obstacle::Unselected { is_selection_sent: false });
+        let is_unselected =
+            matches!(obstacle, Some(Obstacle::Unselected { is_selection_sent: false } | Obstacle::SelectionUncertain));
         if is_unselected && status.stage == CommandStage::Reported(OutcomeKind::Accepted) {
             return Some(AwaitedEvent::Selection);
         }

@@ -51,7 +51,9 @@ pub enum Obstacle {
     DecisionPending(CommandId),
     /// The same, for one that is contested or orphaned. It arrives only if a gateway has received it.
     DecisionUncertain(CommandId),
-    /// It is an alternative, and the target has not signed for a selection of it since it was last held.
+    /// The target has held it since it applied its selection, from a disk that may predate that.
+    SelectionUncertain,
+    /// It is an alternative, and the target has not signed for a selection of it.
     Unselected {
         is_selection_sent: bool,
     },
@@ -82,6 +84,7 @@ impl Obstacle {
             Self::Preempted(_) => "preempted",
             Self::DecisionPending(_) => "decision-pending",
             Self::DecisionUncertain(_) => "decision-uncertain",
+            Self::SelectionUncertain => "selection-uncertain",
             Self::Unselected { is_selection_sent: false } => "unselected",
             Self::Unselected { is_selection_sent: true } => "selection-pending",
         }
@@ -89,7 +92,10 @@ impl Obstacle {
 
     /// Returns whether only a decision in its group, which operators intend, keeps the command from a forecast.
     pub fn is_undecided(&self) -> bool {
-        matches!(self, Self::DecisionPending(_) | Self::DecisionUncertain(_) | Self::Unselected { .. })
+        matches!(
+            self,
+            Self::DecisionPending(_) | Self::DecisionUncertain(_) | Self::SelectionUncertain | Self::Unselected { .. }
+        )
     }
 
     /// Returns whether the command is still expected to start, at an unknown time.
@@ -145,6 +151,10 @@ impl fmt::Display for Obstacle {
                     "WARNING: replacement or selection {id} is contested or orphaned, so this command runs unless a \
                      gateway has sent that. Replace or select again."
                 );
+            }
+            Self::SelectionUncertain => {
+                "WARNING: the satellite has started from an old disk, and runs it only if that has its selection. Select \
+                 it again, or cancel it."
             }
             Self::Unselected { is_selection_sent: false } => "It is an alternative, and runs only if two people select it.",
             Self::Unselected { is_selection_sent: true } => "Its selection is logged, and the satellite has not signed for that yet.",
@@ -278,12 +288,16 @@ impl CommandReport {
         // The disk from which the target held it may predate a selection.
         let held_at =
             self.outcomes.iter().rfind(|outcome| outcome.kind == OutcomeKind::Held).map(|outcome| outcome.time);
-        let is_selected = list_selections().any(|selection| {
-            selection.get_terminal_outcome() == Some(OutcomeKind::Executed) && selection.last_outcome_time >= held_at
-        });
+        let applied =
+            list_selections().filter(|selection| selection.get_terminal_outcome() == Some(OutcomeKind::Executed));
+        let applied_at = applied.filter_map(|selection| selection.last_outcome_time).max();
         let is_selection_sent = list_selections().any(|selection| selection.is_open() && !is_uncertain(selection));
-        (order.get_group_role() == GroupRole::Alternative && !is_selected)
-            .then_some(Obstacle::Unselected { is_selection_sent })
+        match applied_at {
+            _ if order.get_group_role() != GroupRole::Alternative => None,
+            Some(_) if applied_at >= held_at => None,
+            Some(_) if !is_selection_sent => Some(Obstacle::SelectionUncertain),
+            _ => Some(Obstacle::Unselected { is_selection_sent }),
+        }
     }
 
     fn find_cancellation_obstacle(&self) -> Option<Obstacle> {

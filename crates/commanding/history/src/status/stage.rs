@@ -100,6 +100,11 @@ impl CommandReport {
         if may_get_outcome { self.get_outcome_deadline() } else { start_deadline }
     }
 
+    /// Returns when its terminal outcome was first logged, which does not depend on its target's clock.
+    pub fn get_end_logging_time(&self) -> Option<MissionTime> {
+        self.outcome_log.terminal_outcome_logged_at
+    }
+
     pub(crate) fn get_outcome_deadline(&self) -> MissionTime {
         self.command.order.not_after.add_ms(OUTCOME_TIMEOUT_MS)
     }

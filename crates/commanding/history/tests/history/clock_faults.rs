@@ -223,3 +223,31 @@ fn name_gap_without_link_of_countersigned_copy_also_in_file_of_version_1() {
     (proof.format_version, proof.summary.is_complete, proof.summary.gaps) = (1, true, Vec::new());
     assert_eq!(mission.ledger.verify_json(&proof.to_json()).unwrap().gaps, expected);
 }
+
+#[test]
+fn accept_file_of_version_1_without_order_of_run_that_is_dated_before_its_period() {
+    let mut mission = Mission::new();
+    mission.admit_copy();
+    mission.carry_links();
+    mission.run_burn();
+    let from = mission.ledger.now.add_ms(1);
+    mission.advance_time(HOUR_MS);
+    mission.admit_copy();
+    mission.carry_links();
+    mission.ledger.finalize_logs();
+    let query = HistoryQuery { satellite: SATELLITE, from: Some(from), to: Some(from) };
+    let mut summary = mission.ledger.prove_history(query, &mission.ledger.entries).summary;
+    assert_eq!(summary.commands.len(), 1);
+
+    // The links from the admission on, and the countersigner's operation.
+    let links = Vec::from_iter(mission.ledger.entries.iter().filter(|entry| entry.leaf.entry.get_link().is_some()));
+    let operation = &mission.ledger.entries[0];
+    let evidence = std::collections::BTreeMap::from_iter(
+        links[1..].iter().chain([&operation]).map(|entry| (entry.location, entry.leaf.compute_hash())),
+    );
+    summary.commands.clear();
+    summary.content_hash = codec::hash_value("orbital/1/command-history", &(SATELLITE, from, from, &evidence));
+    let proof = mission.ledger.assemble_proof(summary, &Vec::from_iter(evidence.into_keys()));
+    let verified = mission.ledger.verify_json(&HistoryProof { format_version: 1, ..proof }.to_json()).unwrap();
+    assert_eq!((verified.gaps, verified.adjacent_runs.len()), (Vec::new(), 1));
+}

@@ -392,5 +392,5 @@ fn count_no_selection_that_precedes_a_hold_of_its_alternative() {
     ledger.log_start();
     ledger.log_outcome(&alternative, OutcomeKind::Held);
     ledger.log_outcome(&alternative, OutcomeKind::Accepted);
-    assert_eq!(ledger.find_obstacle(&alternative, ledger.now), Some(Obstacle::Unselected { is_selection_sent: false }));
+    assert_eq!(ledger.find_obstacle(&alternative, ledger.now), Some(Obstacle::SelectionUncertain));
 }

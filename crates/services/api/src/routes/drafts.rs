@@ -3,7 +3,7 @@
 use super::{JsonBody, Path, SharedState};
 use crate::error::{ApiError, ApiResult};
 use axum::{Json, extract::State};
-use orbital_client::{ClientError, CommandProgress, CommandRefusal};
+use orbital_client::CommandProgress;
 use orbital_orders::{Arguments, Decoding, OrderError};
 use orbital_protocol::*;
 use serde::{Deserialize, Serialize};
@@ -89,9 +89,7 @@ pub(super) async fn forecast_orders(
     for &order in &orders {
         state.client.check_new_order(center, order).await?;
         if let Some(owner) = order.extensions.owner {
-            registry
-                .check_principal_limits(owner, order)
-                .map_err(|cause| ClientError::from(CommandRefusal::from(cause)))?;
+            registry.check_principal_limits(owner, order).map_err(ApiError::from_forbidden)?;
         }
     }
     state.client.announce_orders(center, &orders, true).await?;

@@ -20,6 +20,7 @@ use std::{ops::Range, sync::Arc};
 const DEFAULT_PAGE_SIZE: usize = 100;
 pub(super) const MAX_PAGE_SIZE: usize = 1000;
 const MAX_BATCH_PAGE_SIZE: usize = 32_768;
+const NEXT_EPOCH_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(2);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -242,10 +243,18 @@ pub(super) async fn read_range(
     let index = start.index + position_count as u64;
     let next_position = if is_anchored || index < end_index {
         Some(Position { index, ..start })
-    } else if start.epoch < current_epoch && (is_closed || follows_closing_entry(&state.client, log, index).await?) {
-        Some(Position { epoch: start.epoch + 1, index: 0 })
-    } else {
+    } else if start.epoch == current_epoch {
         None
+    } else if is_closed || follows_closing_entry(&state.client, log, index).await? {
+        Some(Position { epoch: start.epoch + 1, index: 0 })
+    } else if !has_entry(&state.client, LogId { epoch: start.epoch + 1, ..log }).await {
+        None
+    } else if position_count > 0 {
+        Some(Position { index, ..start })
+    } else {
+        return Err(ApiError::from_temporary_failure(format!(
+            "{log} awaits its closing entry or `close-epoch` at index {index}, and the next epoch has entries"
+        )));
     };
     Ok(Json(RangeBody { items: items.iter().map(encode_batch).collect(), next_position }))
 }
@@ -254,4 +263,10 @@ pub(super) async fn read_range(
 async fn follows_closing_entry(client: &Client, log: LogId, index: u64) -> ApiResult<bool> {
     let Some(index) = index.checked_sub(1) else { return Ok(false) };
     Ok(client.read_entries(EntryLocation { log, index }, 1).await?.leaves[0].entry == Entry::Closing)
+}
+
+/// Validators that have not learned of the epoch of `log` do not answer for it.
+async fn has_entry(client: &Client, log: LogId) -> bool {
+    matches!(tokio::time::timeout(NEXT_EPOCH_TIMEOUT, fetch_log_size(client, log, 0)).await, Ok(Ok(1..)))
+        || client.get_session().get_root_final_size(log) > 0
 }

@@ -51,6 +51,7 @@ const OBSTACLE_MARKS: Record<string, string> = {
   preempted: "too late",
   "decision-pending": "being replaced",
   "decision-uncertain": "replace or select again",
+  "selection-uncertain": "select it again",
   "voided-copy-sent": "may be refused",
   unselected: "not selected",
   "selection-pending": "selection under way",
