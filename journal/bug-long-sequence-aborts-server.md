@@ -4,8 +4,8 @@
 
 **Cause.** The trials need each command after its predecessor. The sort cut chains at 257, also of reports in memory, and did not cover drafts. A cut predecessor counted as absent.
 
-**Fix.** One topological sort orders reports and drafts, and drops repetitions. The bound counts only lookups, and the predecessor beyond it is unread, which withholds the forecast.
+**Fix.** One topological sort orders reports and drafts, and drops repetitions. A long campaign is read at once. The bound counts only single lookups, and the predecessor beyond it is unread, which withholds the forecast.
 
-**Cost.** `command status` of a burn behind over 256 open commands has no forecast. The server, which holds them all, has one.
+**Cost.** `command status` of a burn behind over 256 separately issued open commands has no forecast. The server, which holds them all, has one.
 
 **Test.** `sort_long_reversed_chain_with_repetitions`, `deny_no_burn_behind_long_sequence` and `test_forecast_successor_that_precedes_its_predecessor`.

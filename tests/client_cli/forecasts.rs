@@ -84,8 +84,8 @@ fn deny_no_burn_behind_long_sequence() {
     cluster.write_file("long.toml", format!("name = 'long'\nsatellites = [3]\n{steps}"));
     let last = cluster.run_json("campaign issue long.toml")["id"].clone();
     let burn = cluster.approve_new_command(&format!("{BURN} --execute-at +20h --after {}", last.as_str().unwrap()));
-    let status = cluster.run_json(&format!("command status {burn}"));
-    assert_ne!(status["forecast"]["on_time_probability"], 0.0, "{status:#}");
+    let forecast = wait_for_forecast(&cluster, &burn);
+    assert!(forecast["on_time_probability"].as_f64() > Some(0.9), "{forecast:#}");
 }
 
 #[test]

@@ -8,6 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// The lookups per chain. The next predecessor counts as unread, so its successors get no forecast.
 const MAX_LOOKUP_COUNT: usize = 256;
+/// From this lookup on, a command's campaign is read at once.
+const BULK_LOOKUP_COUNT: usize = 16;
 
 impl Client {
     /// Adds the logged predecessors of `reports` and of `other_subjects`, and puts each command before its successors. Also
@@ -29,16 +31,27 @@ impl Client {
         known_ids.extend(other_subjects.iter().map(|subject| subject.id));
         let mut all_reports = Vec::from_iter(reports.iter().copied().map(Cow::Borrowed));
         let mut unread_ids = BTreeSet::new();
+        let mut campaign_reports = BTreeMap::new();
         for chain_end in chain_ends {
             let mut next = Some(chain_end);
             let mut lookup_count = 0;
             while let Some((center, id)) = next.take().filter(|(_, id)| known_ids.insert(*id)) {
-                lookup_count += 1;
-                if lookup_count > MAX_LOOKUP_COUNT {
-                    unread_ids.insert(id);
-                    break;
-                }
-                match self.get_command_report(center, id).await {
+                let result = match campaign_reports.remove(&id) {
+                    Some(report) => Ok(report),
+                    None if lookup_count == MAX_LOOKUP_COUNT => {
+                        unread_ids.insert(id);
+                        break;
+                    }
+                    None => {
+                        lookup_count += 1;
+                        let result = self.get_command_report(center, id).await;
+                        if let Some(report) = result.as_ref().ok().filter(|_| lookup_count >= BULK_LOOKUP_COUNT) {
+                            campaign_reports.extend(Box::pin(self.read_campaign_neighbors(report)).await);
+                        }
+                        result
+                    }
+                };
+                match result {
                     Ok(report) => {
                         next = get_predecessor(&report);
                         all_reports.push(Cow::Owned(report));
@@ -51,6 +64,16 @@ impl Client {
             }
         }
         (sort_topologically(all_reports, |report| (report.id, &report.command.order)), unread_ids)
+    }
+
+    /// Returns the earlier commands of the campaign of `report` that can be read. The others need a lookup each.
+    async fn read_campaign_neighbors(&self, report: &CommandReport) -> Vec<(CommandId, CommandReport)> {
+        let ids = self.list_campaign_neighbors(report.location, &report.command.order).await;
+        if ids.is_empty() {
+            return Vec::new();
+        }
+        let reports = self.list_reports(report.location.log.center, &ids, Vec::new()).await;
+        reports.into_iter().flatten().map(|report| (report.id, report)).collect()
     }
 }
 

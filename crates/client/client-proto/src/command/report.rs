@@ -50,7 +50,7 @@ impl Client {
 
     /// Does what [`Self::get_command_report`] does for each of `ids`, and omits those that it does not find. The reports
     /// include the verified `known_entries`, even if their center does not answer.
-    pub(super) async fn list_reports(
+    pub(crate) async fn list_reports(
         &self,
         center: NodeId,
         ids: &[CommandId],
@@ -89,7 +89,7 @@ impl Client {
 
     /// Lists the earlier commands of the campaign of `order` that directly precede it at `location`. They can then be
     /// looked up concurrently, instead of link by link.
-    pub(super) async fn list_campaign_neighbors(
+    pub(crate) async fn list_campaign_neighbors(
         &self,
         location: EntryLocation,
         order: &CommandOrder,
