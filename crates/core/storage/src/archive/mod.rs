@@ -270,7 +270,7 @@ impl LogArchive {
         Ok(())
     }
 
-    /// Checks the owner, and writes that object and the previous epoch's `successor` if they are absent.
+    /// Checks the owner, and writes that object and the previous epoch's `successor` if they are absent or corrupt.
     pub fn claim_epoch(&self, log: LogId, verifier: &RootVerifier) -> Result<(), StorageError> {
         self.check_owner(log, verifier)?;
         if discard_corrupt(self.read_value::<(Hash, LogId)>("owner"))?.is_none() {
@@ -278,7 +278,8 @@ impl LogArchive {
         }
         let Some(epoch) = self.epoch.checked_sub(1) else { return Ok(()) };
         let previous = Self { epoch, ..self.clone() };
-        if previous.has_successor()? { Ok(()) } else { previous.write_value("successor", &()) }
+        let is_intact = discard_corrupt(previous.read_value::<()>("successor"))?.is_some();
+        if is_intact { Ok(()) } else { previous.write_value("successor", &()) }
     }
 
     /// Reads from the record stream without checking it. Missing bytes read as zeros, which no checksum accepts.

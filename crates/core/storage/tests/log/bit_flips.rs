@@ -93,7 +93,9 @@ fn find_and_repair_a_flipped_bit_in_every_object_of_an_archive() {
     let mut archiver = open_archiver(&log, &store);
     let receipt = fleet.sign_receipt(log.get_reader().compute_checkpoint(), 1..=5);
     run_steps(|| archiver.upload_tail(&receipt)).unwrap();
+    store.write_object("epoch-0/successor", vec![0; 5]).unwrap();
     LogArchive::new(store.clone(), 1).claim_epoch(LogId { epoch: 1, ..LOG }, &fleet.create_verifier()).unwrap();
+    assert!(archive.list_metadata_errors().unwrap().is_empty(), "a backup leaves `successor` corrupt");
     store.delete_object("epoch-1/owner").unwrap();
     // An object without a checksum is replaced by an empty one.
     for name in ["witnessed", "governance", "revocations"] {

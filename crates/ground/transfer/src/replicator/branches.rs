@@ -125,7 +125,7 @@ impl Replicator {
             Some(trees) => !trees.is_empty(),
             None => !registry.is_center_retired(source.id.center),
         };
-        self.has_forked() && !self.branches.is_full() && self.sources.list_polled_sources().any(is_uncopied)
+        self.has_forked() && self.sources.list_polled_sources().any(is_uncopied)
     }
 
     /// Returns whether to copy the conflicting branches of a log that has forked without the root's record.

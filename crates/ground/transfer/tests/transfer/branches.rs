@@ -111,6 +111,7 @@ fn copy_no_more_branches_than_are_served() {
         network.run_for(SETTLING_TIME);
     }
     assert_eq!(network.copied_branches.len(), MAX_BRANCH_COUNT - 1);
+    assert!(network.replicator.has_uncopied_source(), "a branch beyond the limit is not reported");
 }
 
 #[test]

@@ -173,7 +173,7 @@ impl RetentionTask {
                     tracing::error!(
                         log = %epoch.log,
                         "released control entries are in the archive only, so this validator sends no command but \
-                         cancellations; make the archive reachable, or empty the data directory to fetch the log from peers"
+                         cancellations; make the archive reachable, and free disk space if there is none"
                     );
                 }
             }
