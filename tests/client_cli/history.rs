@@ -23,7 +23,8 @@ fn prove_commands_of_two_centers_online_and_from_stores() {
     get_stdout(cluster.run_orbital(&format!("cluster up --only {ALL_NODES}")));
     let run_routine =
         |center| cluster.run_json(&format!("command issue --satellite 3 --apid 16 --data 01 --center {center} --wait"));
-    let from_s = (run_routine(1001)["outcomes"][0]["time"].as_f64().unwrap() + 1.0) / 1e3;
+    let earlier = run_routine(1001);
+    let from_s = (earlier["outcomes"][0]["time"].as_f64().unwrap() + 1.0) / 1e3;
     let routine = run_routine(1002)["id"].clone();
     let burn = cluster.run_json("command issue --satellite 3 --apid 0x100 --data 01")["id"].clone();
     cluster.run_json(&format!("command approve {} --as operator-2 --wait", burn.as_str().unwrap()));
@@ -51,6 +52,9 @@ fn prove_commands_of_two_centers_online_and_from_stores() {
         output.status.success() && list_dated_commands(&summary).get(1).is_some_and(|second| second["id"] == burn)
     });
     let [first, second] = &list_dated_commands(&summary)[..] else { panic!("{summary}") };
+    let listed = summary["commands"].as_array().unwrap().split_last_chunk::<2>().unwrap().0;
+    let undated = listed.iter().chain(summary["adjacent_runs"].as_array().into_iter().flatten());
+    assert_eq!(Vec::from_iter(undated.map(|run| &run["id"])), [&earlier["id"]], "{summary}");
     assert_eq!((&first["id"], &first["record"]["location"]["log"]["center"]), (&routine, &json!(1002)));
     assert_eq!(second["record"]["signers"][1]["name"], "operator-2");
     let whole = cluster.run_json("command history --satellite 3 --proof whole.json");
@@ -111,13 +115,10 @@ fn name_unreachable_center_and_refuse_approval_of_cancelled_command() {
 #[test]
 fn name_burn_in_export_before_its_outcome_is_downlinked() {
     let cluster = TestCluster::start_cluster(ALL_NODES);
-    let burn = cluster.approve_new_command("--satellite 3 --apid 0x100 --data 01 --not-before +15min");
+    let burn = cluster.approve_new_command("--satellite 3 --apid 0x100 --data 01 --not-before +75min");
     cluster.wait_for_status(&burn, |status| !status["outcomes"].as_array().unwrap().is_empty());
     cluster.signal_node(&json!("emulator"), rustix::process::Signal::KILL);
-    cluster.wait_for_status(&burn, |status| {
-        status["explanation"]["is_run_unknown"] == true || status["is_terminal"] == true
-    });
-    let export = cluster.run_client("export claim --satellite 3");
-    let output = if export.status.success() { &export.stdout } else { &export.stderr };
-    assert!(String::from_utf8_lossy(output).contains(&burn), "{export:?}");
+    cluster.wait_for_status(&burn, |status| status["explanation"]["is_run_unknown"] == true);
+    let error = get_error(cluster.run_client("export claim --satellite 3"));
+    assert!(error.contains(&burn) && !cluster.directory.path().join("claim").exists(), "{error}");
 }

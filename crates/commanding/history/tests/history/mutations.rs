@@ -130,3 +130,12 @@ fn verify_file_of_version_1() {
     let mutations = list_mutations(&serde_json::from_str(text).unwrap());
     assert!(mutations.iter().all(|(_, file)| ledger.verify_json(&file.to_string()).is_err()));
 }
+
+#[test]
+fn verify_file_of_version_2() {
+    let mut ledger = Ledger::new();
+    let spec = FleetSpec { format: FleetFormat::V5, ..FleetSpec::new(7, 2) }.with_witness_votes();
+    ledger.fleet = orbital_fixtures::TestFleet::create_stand_in(&spec);
+    let summary = ledger.verify_json(include_str!("version_2.json")).unwrap();
+    assert_eq!((summary.is_complete, summary.commands.len()), (true, 2));
+}
