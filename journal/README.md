@@ -189,12 +189,14 @@ Each entry says who found the bug, its cause, the fix, the test and the cost. Th
 ### Delivery and execution of commands
 
 - [Accepted commands made a satellite refuse all others](bug-accepted-commands-fill-store.md)
+- [Overlapping burns were approved without consent](bug-approval-skips-conflict-check.md)
 - [A validator sent one operator's burns out of ledger order](bug-approvers-reorder-burns.md)
 - [A backlog that was due within 12 hours preceded an urgent command](bug-backlog-precedes-urgent-command.md)
 - [A target discarded every command of a pass, behind a cancellation that it had already applied](bug-barrier-misses-ended-cancellation.md)
 - [Blocked commands filled the gate's reserve, and holds came too late](bug-blocked-commands-fill-gate-reserve.md)
 - [A burn overtook its cancellation in a pass that was cut](bug-burn-overtakes-cancellation.md)
 - [Late steps of a campaign kept its first steps out of the gateways](bug-campaign-exceeds-gateway-quota.md)
+- [`cancel` printed `cancelled`, and another burn fired](bug-cancel-omits-open-commands.md)
 - [A quota separated a command from its cancellation](bug-cancellation-beyond-quota.md)
 - [One operator's cancellations made another's burn miss](bug-cancellation-flood-delays-burn.md)
 - [A cancellation hid a run that the flight software remembered](bug-cancellation-hides-remembered-run.md)
@@ -209,19 +211,25 @@ Each entry says who found the bug, its cause, the fix, the test and the cost. Th
 - [Over 8 MiB of open commands put validators into a redial loop](bug-command-backlog-redial-loop.md)
 - [A command overtook a cancellation that its validator had deferred](bug-command-overtakes-deferred-cancellation.md)
 - [Two commands expired although a pass could have delivered them](bug-commands-expire-under-load.md)
+- [Without a WAN, a restarted gateway never sent a countersignature](bug-countersignature-never-leaves.md)
 - [Only a command's own center delivered it](bug-dead-center-commands.md)
+- [A superseded burn ran although its replacement had arrived in time](bug-decision-is-late.md)
 - [A node that lacked the newest head dropped cancellations](bug-deferred-cancellation-is-dropped.md)
+- [A deferred command could overtake its cancellation](bug-deferred-command-overtakes-cancellation.md)
+- [A disk stall during a pass made a later burn miss](bug-delayed-briefing.md)
 - [An earlier image rejected a cancellation whose key was replaced](bug-earlier-gate-rejects-replaced-key.md)
 - [The images of ended loads blocked every upload for 30 days](bug-ended-loads-exhaust-upload-share.md)
 - [A change of validators deleted commands on board](bug-epoch-end-drops-queued-commands.md)
 - [A full outcome chain kept out a recovery command](bug-full-chain-blocks-recovery-command.md)
 - [A satellite's full store starved an urgent burn, and showed in no status](bug-full-satellite-store.md)
 - [A full gate ignored commands in silence](bug-gate-ignores-commands-beyond-quota.md)
+- [A burn and its replacement both ran after two starts from an old disk](bug-group-runs-twice-after-old-disks.md)
 - [Cancelled campaigns filled the gate of an earlier image](bug-held-cancellations-fill-earlier-gate.md)
 - [An acknowledged image was lost with one gateway's disk](bug-image-has-one-copy.md)
 - [Timed software loads were missed while they read as on time](bug-image-order-ignores-passes.md)
 - [The order of images made timed software loads miss](bug-image-order-starves-timed-load.md)
 - [A campaign's step 100 days after its predecessor never ran](bug-late-campaign-step.md)
+- [Principals that were limited to routine commands ended a burn](bug-limited-principals-end-burn.md)
 - [A burn waited for a predecessor whose record was lost](bug-lost-predecessor.md)
 - [A new command overtook an overdue one after a restart](bug-new-command-overtakes-overdue-one.md)
 - [A carrier started a successor that another operator had cancelled](bug-one-way-carrier-starts-cancelled-successor.md)
@@ -238,7 +246,9 @@ Each entry says who found the bug, its cause, the fix, the test and the cost. Th
 - [A second `campaign cancel` logged nothing, and the burn ran](bug-repeated-campaign-cancellation.md)
 - [A restart during a rejoin, or a second rejoin, voided a confirmed burn](bug-repeated-rejoin-voids-confirmed-burn.md)
 - [Replaced validators that still ran repeated executed commands](bug-replaced-validators-repeat-commands.md)
+- [A replacement dropped the predecessor or the stage of its burn](bug-replacement-drops-predecessor.md)
 - [A replacement with a retired satellite's number ran that satellite's burns](bug-replacement-satellite-runs-old-burns.md)
+- [After an old disk, a confirmed replacement waited for an original that had ended](bug-replacement-waits-for-ended-rival.md)
 - [A restart between an old disk and the detection of its lost vote voided a confirmed burn](bug-restart-before-lost-vote-voids-burn.md)
 - [A restart made the gate trust a clock that it knew to be wrong](bug-restart-forgets-clock-error.md)
 - [A restart forgot a witnessed revocation](bug-restart-forgets-witnessed-revocation.md)
@@ -250,10 +260,12 @@ Each entry says who found the bug, its cause, the fix, the test and the cost. Th
 - [A second cancellation released the trigger of a cancelled burn](bug-second-cancellation-releases-trigger.md)
 - [A packet without a secondary header passed a PUS rule as routine](bug-secondary-header-flag.md)
 - [A command overtook an earlier one in a pass](bug-shared-proof-reorders-commands.md)
+- [Limited signers could not cancel, select or confirm what they had approved](bug-signers-cannot-act-on-own-command.md)
 - [A cancellation was void on a node that had never seen its key](bug-skipped-key-voids-cancellation.md)
 - [Staged images kept an urgent software load from its satellite](bug-staged-images-block-urgent-load.md)
 - [A gateway that started before its WAN released a cancelled burn](bug-started-gateway-ignores-other-centers.md)
 - [A gateway that had just started released a cancelled burn](bug-started-gateway-releases-cancelled-burn.md)
+- [A timed command ran 845 s early after the clock was corrected](bug-step-back-runs-early.md)
 - [A burn ran late after its host was suspended](bug-suspension-delays-burn.md)
 - [A small untimed load expired behind a large timed one](bug-timed-image-expires-untimed-load.md)
 - [Blocked timed commands filled the gate's reserve for ready ones](bug-timed-successors-fill-gate-reserve.md)
@@ -277,15 +289,22 @@ Each entry says who found the bug, its cause, the fix, the test and the cost. Th
 - [The list of commands skipped entries and called itself complete](bug-command-list-gaps.md)
 - [A command of an unread center read as "not logged"](bug-command-of-unread-center.md)
 - [A load with a complete image read "57% sent", and as not run after its run](bug-complete-image-reads-unsent.md)
+- [The console hid which burn would run, and advised running a command twice](bug-console-hides-which-burn-runs.md)
 - [The console misstated what would become of commands](bug-console-misstates-commands.md)
 - [The console misstated passes, forks and lags](bug-console-misstates-fleet.md)
 - [An orphaned entry without a receipt made its log unreadable for good](bug-entry-without-receipt-blocks-lists.md)
+- [An executed burn reads `window-ended` after its satellite's new key](bug-executed-stage-returns-after-rekey.md)
+- [A burn of a stopped center read 0%, and ran on time](bug-forecast-denies-burn-of-stopped-center.md)
+- [A forecast ignored a pending committee change, and the burn was missed](bug-forecast-ignores-committee-change.md)
 - [A forecast relied on passes in a declared outage](bug-forecast-ignores-declared-outage.md)
 - [A forecast gave an image a fixed share of every pass](bug-forecast-ignores-frame-loss.md)
 - [A forecast ignores that a slow uplink cannot carry a command in one pass](bug-forecast-ignores-slow-uplink.md)
 - [Forecasts were confident and hours early during a view change](bug-forecast-ignores-view-change.md)
+- [A replacement or selection read 100%, and the command that it should end ran](bug-forecast-of-decision-ignores-readiness.md)
 - [A held burn read `accepted`, and could not be confirmed](bug-held-reads-accepted.md)
+- [A spliced history proof omitted the approver whose signature let a burn run](bug-history-hides-countersigner.md)
 - [Reports and proofs named an approver on whose signature a burn had not run](bug-history-names-revoked-approver.md)
+- [A history proof was complete without a burn of its period](bug-history-period-trusts-clock.md)
 - [An intact disk was reported as an old one](bug-intact-disk-reported-as-old.md)
 - [A complete history proof omitted an interrupted command](bug-interrupted-command-in-history.md)
 - [A late approval reopened a terminal `window-ended`](bug-late-approval-reopens-stage.md)
@@ -293,6 +312,7 @@ Each entry says who found the bug, its cause, the fix, the test and the cost. Th
 - [A lookup could miss a cancellation on a losing branch](bug-lookup-skips-losing-branch.md)
 - [After a rollback, the commands of the losing branch read as never logged](bug-losing-commands-never-logged.md)
 - [Reports counted a lost epoch always, or never](bug-lost-epoch-misjudged.md)
+- [An orphaned or lost selection read as pending or applied, and the wrong burn ran](bug-lost-selection-reads-as-pending.md)
 - [A routine step that had run read "ended before approval"](bug-orphaned-approval-reads-never-run.md)
 - [An orphaned approval returned a burn to `awaiting-approval`](bug-orphaned-approval-reverts-stage.md)
 - [An orphaned cancellation read as void](bug-orphaned-cancellation-reads-void.md)
@@ -301,17 +321,20 @@ Each entry says who found the bug, its cause, the fix, the test and the cost. Th
 - [`executed` went back to `uplinked` for good after a satellite's key was replaced](bug-outcome-lost-after-rekey.md)
 - [The alert of an untimed burn ended minutes after its window](bug-overdue-alert-ends-early.md)
 - [The outage of a burn's own center clears its alerts](bug-own-center-outage-clears-alerts.md)
+- [A pending key hid every outcome of its satellite](bug-pending-key-hides-outcomes.md)
 - [A command read as on time although a pending rejoin voided it](bug-pending-rejoin-reads-on-time.md)
+- [A burn that was approved again read 100%, and the satellite refused it](bug-reapproved-burn-reads-on-time.md)
 - [A rebuilt center hid its commands while it fetched their epoch](bug-rebuilt-center-hides-commands.md)
+- [A run that the flight software remembered was never logged](bug-remembered-run-is-not-logged.md)
 - [After a retirement, every new burn read "may have run"](bug-retired-center-stays-unread.md)
 - [An approved burn of a retired satellite read `awaiting-approval`](bug-retired-target-awaits-approval.md)
-- [An executed burn reads `window-ended` after its satellite's new key](bug-executed-stage-returns-after-rekey.md)
 - [A run was dated before the full disk that delayed it](bug-run-dated-before-full-disk.md)
 - [A burn that had run read as awaiting the root](bug-run-hidden-by-isolated-center.md)
 - [A command that had run awaited `capacity` or its uplink](bug-run-reads-as-unsent.md)
 - [A command that had run read as waiting or failed](bug-run-reads-as-waiting.md)
 - [The earliest start of a successor was too early, or too late](bug-runnable-time-of-successor.md)
 - [A command's status missed a pending operation that voids it](bug-status-misses-pending-operations.md)
+- [`command status` read 100% for a command whose campaign could not be approved](bug-status-omits-blocked-campaign.md)
 - [The burn of a stopped center had no alert](bug-stopped-center-has-no-alert.md)
 - [A cancellation that no gateway had was expected in time](bug-stranded-cancellation-reads-in-time.md)
 - [A terminal `orphaned` changed to `cancelled`](bug-terminal-stage-of-orphaned-command.md)
@@ -325,7 +348,11 @@ Each entry says who found the bug, its cause, the fix, the test and the cost. Th
 
 - [An archive that had lost objects kept a hole in silence](bug-archive-hole.md)
 - [Starting, submitting, anchoring, repairing and stopping waited for the archive](bug-archive-on-critical-path.md)
+- [Released entries were unreadable during an outage of a center's archives, although a mirror held them](bug-archive-outage-skips-mirror.md)
 - [A backup overwrote the only copy of acknowledged entries](bug-archive-overwrites-certified-tail.md)
+- [Readers of a slow archive stopped mirrors and commands, and never recovered](bug-archive-reads-share-threads.md)
+- [An audit ignored witnessed anchors](bug-audit-ignores-witnessed-anchors.md)
+- [An audit passed an archive without its shards](bug-audit-reads-through-group.md)
 - [A backup lost the proof of entries that witness votes had made root-final](bug-backup-drops-witnessed-anchor.md)
 - [One connection reset failed a backup to S3](bug-backup-fails-on-connection-reset.md)
 - [A backup hid what its location had lost](bug-backup-hides-losses.md)
@@ -340,6 +367,9 @@ Each entry says who found the bug, its cause, the fix, the test and the cost. Th
 - [The first `get` of a removed center failed](bug-first-read-of-removed-center.md)
 - [A validator that knew of a fork denied a certified submission](bug-frozen-log-denies-submission.md)
 - [A full disk ended a validator at an epoch change](bug-full-disk-epoch-change.md)
+- [A segment that a full disk had released was unreadable after a restart](bug-full-disk-release-is-not-repeated.md)
+- [One archive of a group stopped a restore, and a group needed `DeleteObjects`](bug-group-tools-and-timeouts.md)
+- [Replacing disks as the manual says lost most root-final entries](bug-incomplete-gauge-ignores-active-log.md)
 - [A second stop during the replay lost entries and stopped the center](bug-interrupted-replay.md)
 - [An honest validator continued its log with the other branch's blocks](bug-jump-to-other-branch.md)
 - [A center on old disks kept acknowledging below a known anchor](bug-late-certificate.md)
@@ -350,6 +380,7 @@ Each entry says who found the bug, its cause, the fix, the test and the cost. Th
 - [A mirror proved nothing while a fork's winner was only witnessed](bug-mirror-ignores-witnessed-winner.md)
 - [A killed mirror kept a branch that it could not prove](bug-mirror-keeps-branch-without-receipt.md)
 - [Root-final entries read as absent or lost while a mirror held them](bug-mirror-not-asked.md)
+- [Mirrors copied a conflicting branch only after the root had recorded the fork](bug-mirror-waits-for-fork-record.md)
 - [Validators on new machines could not fetch from the old ones](bug-moved-center-loses-epochs.md)
 - [A moved mirror read as complete without a dead center's log](bug-moved-mirror-lacks-open-log.md)
 - [Moving both mirrors of a retired center lost its log](bug-moved-mirrors-lose-retired-log.md)
@@ -366,20 +397,24 @@ Each entry says who found the bug, its cause, the fix, the test and the cost. Th
 - [The complete log of a removed center had no end](bug-removed-center-has-no-end.md)
 - [Two reads failed for a removed center](bug-removed-center-reads.md)
 - [Validator keys in another order stopped the center](bug-reordered-validator-keys.md)
+- [A center was rebuilt from its one archive that lagged](bug-restore-accepts-lagging-archive.md)
 - [A restore without an epoch, and an audit without the mirrors, exited with 0](bug-restore-and-audit-omissions.md)
 - [The first start after a restore took an empty mount point for the archive](bug-restore-marks-mount-point.md)
 - [A losing branch made a restore fail, or was silently left out](bug-restore-of-losing-branches.md)
 - [Lookups left out retired centers, and subscriptions to them failed](bug-retired-center-left-out.md)
 - [Losing two centers lost a retired center's log](bug-retired-log-has-two-copies.md)
+- [Scrubbers passed flipped bits](bug-scrubbers-skip-bytes.md)
 - [The send window stuck if the unloaded latency was near the target](bug-send-window.md)
 - [A log had one mirror, so root-final entries could have one copy](bug-single-mirror.md)
 - [Backup, restore and audit skipped epochs, and exited with 0](bug-skipped-epochs.md)
+- [After a start from a snapshot, burns could not be approved, cancelled or delivered](bug-snapshot-lacks-control-entries.md)
 - [A rebuilt mirror reported the end of a retired center's log](bug-stale-complete-mirror.md)
 - [Reads and checkpoints took a log's size from validators that were behind](bug-stale-log-size.md)
 - [A short-lived copy of a validator isolated the original](bug-stopped-copy.md)
 - [A restore refused a mount point, and an audit a reference with released segments](bug-store-tools-refuse-valid-directories.md)
 - [An unmounted archive directory was created again on the local disk](bug-unmounted-archive.md)
 - [A losing branch counted as copied while its holders were unreachable](bug-unreachable-branch-reads-as-copied.md)
+- [A fleet without a WAN had no second copy, and scrubbers on one host delayed its syncs](bug-unsafe-storage-defaults.md)
 - [The first start after an upgrade took an empty mount point for the archive](bug-upgrade-marks-mount-point.md)
 - [An archive outage at the first start after an upgrade stopped anchors and commands](bug-upgrade-without-archive.md)
 - [Three limits of a validator that needed an operator or let one party take everything](bug-validator-limits.md)
@@ -388,33 +423,55 @@ Each entry says who found the bug, its cause, the fix, the test and the cost. Th
 
 - [A root-final burn waited for the ruling, and could miss](bug-abandoned-block-withholds-burn.md)
 - [The root admits dead candidates and halts](bug-admission-of-dead-candidates.md)
+- [A clock before the mission's start muted a satellite](bug-clock-before-mission.md)
 - [`close-epoch` of a dead center reported its log as unread](bug-close-epoch-leaves-dead-center-unread.md)
+- [Concurrent drafts lost an action](bug-concurrent-drafts.md)
 - [An extended draft could restore a revoked key](bug-extended-draft-restores-key.md)
+- [A candidate whose clock was over 2 hours ahead was never admitted](bug-fast-candidate.md)
+- [Satellites that started directly on data of 10e8ad4 all rejoined](bug-fast-lock-at-start.md)
+- [`enable-format` ignored a pending launch](bug-format-ignores-pending-launch.md)
 - [A full gateway hid pending operations from `draft` and `submit`](bug-full-gateway-hides-operations.md)
+- [New governance keys voided a pending retirement](bug-governance-keys-overtake-waiting-operation.md)
 - [Valid operations could end governance for good](bug-governance-lockout.md)
+- [After a gateway host's power loss, its validators did not reconnect](bug-half-open-connection.md)
+- [One satellite with a high number halted the root](bug-high-satellite-number.md)
+- [`--keep-commands` voided burns](bug-kept-commands-voided.md)
 - [New governance keys dropped a pending revocation](bug-key-replacement-drops-revocation.md)
+- [An operation that exceeded a pass halted the root and all commands](bug-message-exceeds-pass.md)
 - [Mirrors kept a dead center's pending operations to themselves](bug-mirror-withholds-pending-operations.md)
 - [Without a WAN, a replacement of the governance keys lost revocations](bug-new-governance-keys-lose-operations.md)
 - [An operation made a voided burn valid again without consent](bug-operation-revives-command.md)
+- [`--override-locks` did not resume the root](bug-override-ends-with-certificate.md)
+- [A satellite proved a key that it had destroyed](bug-proof-of-destroyed-key.md)
 - [A readmission can halt the root, and its remedy could revert a final block](bug-readmission-halts-root.md)
+- [A readmission orphaned an executed burn whose certificate the validators held](bug-readmission-ignores-validators.md)
 - [A readmission left an honest log disputed for good](bug-readmission-leaves-log-disputed.md)
+- [Histories and drafts never ended under steady traffic](bug-reads-chase-growing-log.md)
 - [A corrected hazard table kept the recovery rule of a pending one](bug-recovery-rule-kept.md)
+- [A satellite renamed the file of `node.next_key`](bug-renamed-next-key-file.md)
 - [A repeated `governance submit` of an applied operation failed](bug-repeated-submit-fails.md)
+- [A repeated `submit` denied a pending operation](bug-repeated-submit.md)
 - [A restart made a center accept a revoked key again](bug-restart-forgets-relayed-revocation.md)
 - [A restarted gateway hid a pending operation from a retirement](bug-restarted-gateway-hides-operation.md)
 - [A postponed retirement delays a revocation](bug-retirement-delays-revocation.md)
 - [A planned retirement was reported as a fork](bug-retirement-reads-as-fork.md)
+- [A pending operation undid a retirement](bug-retirement-undone.md)
 - [A retirement without a WAN could not finish, and then blocked key rotations](bug-retirement-without-wan.md)
+- [A gateway that returned flooded its passes for six hours](bug-returning-gateway-floods.md)
 - [The root halts after `block_window` is lowered during a backlog](bug-root-halts-on-slow-uplinks.md)
 - [A rotation could reopen a center whose retirement was in an unread log](bug-rotation-ignores-unread-retirement.md)
-- [A satellite withheld votes from a gateway that had just restarted](bug-votes-withheld-from-restarted-gateway.md)
 - [A satellite dropped the only anchor of a fork's first branch](bug-satellite-drops-forked-anchor.md)
 - [The sequencer stalled after lost disks, and in term 65,536](bug-sequencer-stalls.md)
 - [A silent gateway hid a pending operation from a retirement](bug-silent-gateway-hides-operation.md)
+- [A rekeying beside `enable-format` skipped its proof](bug-skipped-key-proof.md)
 - [A center's retirement applied to another registry than that of its draft](bug-stale-retirement.md)
 - [`governance submit` reported the opposite of what happened](bug-submit-misreports-operation.md)
 - [Without a WAN, two retirements left one open log](bug-two-closings-leave-one-center.md)
 - [A fork's tail could stay contested for good](bug-undecided-tail.md)
+- [Endorsers were not what operators intended](bug-unintended-endorsers.md)
+- [`replace-validators` shrank a center in silence](bug-validator-count.md)
+- [A satellite withheld votes from a gateway that had just restarted](bug-votes-withheld-from-restarted-gateway.md)
+- [Sixteen waiting rekeyings blocked governance](bug-waiting-operations-fill-pool.md)
 - [A gateway on an empty disk rejected a pending revocation for good](bug-wiped-gateway-drops-revocation.md)
 
 ### Planning
@@ -435,10 +492,12 @@ Each entry says who found the bug, its cause, the fix, the test and the cost. Th
 - [The planner flew one pass above its limit](bug-late-cancellation-exceeds-budget.md)
 - [Many planners ended the service's lease](bug-many-planners-end-lease.md)
 - [A new planner removed confirmed passes](bug-new-planner-evicts-changes.md)
+- [Several OEMs in one file were misread in silence](bug-oem-messages-conflict.md)
 - [A new base plan voided a declared outage without a message](bug-outage-voided-silently.md)
 - [The planner left whole days without passes](bug-plan-gaps-not-renewed.md)
 - [Plan changes restated passes that nobody had edited](bug-plan-restatement.md)
 - [The runbook's upload did not restore a lost plan](bug-plan-upload-encoding.md)
+- [The planner service cancelled booked contacts, or never completed a renewal](bug-planner-cancels-aws-contacts.md)
 - [A planner instance that could book nothing kept the lease](bug-planner-lease.md)
 - [A running planner missed an added station's endpoint](bug-planner-misses-added-endpoint.md)
 - [A new planner key ended the plan without a warning](bug-planner-rotation-ends-plan.md)
@@ -453,6 +512,7 @@ Each entry says who found the bug, its cause, the fix, the test and the cost. Th
 - [A planner instance that took over got a new allowance of urgent passes](bug-takeover-resets-urgent-allowance.md)
 - [A new planner key or base plan renewed the allowance of urgent passes](bug-voiding-renews-urgent-allowance.md)
 - [Withdrawing a refused request cancelled another operator's pass](bug-withdrawal-cancels-other-booking.md)
+- [`plan outage --withdraw` removed later maintenance](bug-withdrawal-removes-maintenance.md)
 - [Withdrawn outages used up the limit on notices](bug-withdrawn-outages-fill-quota.md)
 
 ### Clients, the HTTP server and the mission gate
@@ -462,6 +522,8 @@ Each entry says who found the bug, its cause, the fix, the test and the cost. Th
 - [A blocked standard output stopped the mission gate](bug-blocked-output-stops-gate.md)
 - [Over HTTP, an operator could not repeat its campaign cancellation at another center](bug-campaign-cancellation-not-repeated-over-http.md)
 - [Over HTTP, a campaign cancellation always lost its sequence number during an outage](bug-campaign-cancellation-starves.md)
+- [A mission gate repeated a cancelled packet](bug-cancelled-packet-is-repeated.md)
+- [A timed command was logged although `issue` reported a failure](bug-checks-use-up-receipt-timeout.md)
 - [A current client logs nothing at a center of 10e8ad4](bug-client-before-center.md)
 - [A closed output turned a failure into exit code 0](bug-closed-output-hides-failure.md)
 - [Adding a removed node replaced its configuration](bug-cluster-add-drops-settings.md)
@@ -474,10 +536,12 @@ Each entry says who found the bug, its cause, the fix, the test and the cost. Th
 - [Long names in a dictionary exhausted memory](bug-dictionary-long-names.md)
 - [A durable submitter logged an entry twice in one log](bug-digest-twice-in-one-log.md)
 - [A stalled command made earlier clients report a station as unreachable](bug-earlier-client-loses-link-report.md)
+- [An export after a burn was complete, without a warning, until the next downlink](bug-export-omits-burn-before-downlink.md)
 - [A filtered subscription never passed a long run without a match](bug-filtered-subscription-stalls.md)
 - [`find_packet` reported an acknowledged packet as absent](bug-find-packet-reports-lost-packet-as-absent.md)
 - [The overview of a fork showed only one branch](bug-fork-overview-shows-one-branch.md)
 - [The mission gate kept too little state per telecommand](bug-gate-forgets-telecommand-state.md)
+- [A mission gate rejected or doubled valid input](bug-gate-input-rejected-or-doubled.md)
 - [A mission gate with a replaced key queued telecommands without a report](bug-gate-queues-commands-under-replaced-key.md)
 - [A mission gate's signature contradicted the routine-only mark](bug-gate-signature-contradicts-mark.md)
 - [A mission gate signed a packet that a pending table made hazardous](bug-gate-signs-under-pending-hazard-table.md)
@@ -486,25 +550,33 @@ Each entry says who found the bug, its cause, the fix, the test and the cost. Th
 - [`/health` was 200 while the syncs of a quorum hung](bug-health-ignores-hanging-sync.md)
 - [`/health` was 200 while the center committed nothing](bug-health-without-commits.md)
 - [An idle outbox refused a batch as full](bug-idle-outbox-refuses-batch.md)
+- [One invented anchor erased a center's search index](bug-invented-anchor-erases-search-index.md)
 - [`log` printed only the largest contested branch](bug-log-omits-contested-branch.md)
 - [`log` omitted the contested entries of a center that was down](bug-log-omits-contested-entries-of-mirror.md)
+- [A sequence of over 257 commands aborted the server, or made a burn read 0%](bug-long-sequence-aborts-server.md)
 - [The mission gate acted on its saved root head](bug-mission-gate-stale-head.md)
 - [The mission gate lost digests, telecommands and telemetry without a count](bug-mission-gate-uncounted-losses.md)
 - [A mission gate did not restart on a full disk](bug-outbox-fails-to-open-on-full-disk.md)
 - [An outbox refused a large batch for ever](bug-outbox-large-batch.md)
 - [An outbox released an entry on the leaf of another process](bug-outbox-shared-key.md)
+- [A packet overtook its port's burn, or the port halted](bug-port-loses-order.md)
 - [Python issued a burn that had no time to start](bug-python-draft-leaves-no-tolerance.md)
 - [Python issued orders that could never start](bug-python-issues-ended-order.md)
 - [Python could neither read nor cancel a command of a losing branch](bug-python-misses-orphaned-command.md)
 - [Python could not read UTF-16 files](bug-python-refuses-utf-16.md)
+- [Python ran a command on another satellite, with another value, or in part](bug-python-sends-other-command.md)
 - [Python's `wait_until_ruled` raised during an outage](bug-python-wait-ends-in-outage.md)
 - [During a fork, a range read ended at the anchor](bug-range-ends-at-contested-entries.md)
+- [A range read skipped final entries at a change of validators](bug-range-read-skips-end-of-epoch.md)
 - [A refusal was final although the submission could still commit](bug-refusal-after-role-change.md)
+- [Issues that logged nothing used up a satellite's capacity for a day](bug-refused-issue-reserves-capacity.md)
 - [Requeued digests follow later ones](bug-requeued-digests-out-of-order.md)
 - [A restarted server dropped a proven culprit](bug-restart-drops-culprit.md)
 - [A revoked token worked again after a restart of the server](bug-revoked-token-returns.md)
+- [A search read as complete without the matches of a lost epoch](bug-search-complete-while-epoch-is-lost.md)
 - [Searches failed after the loss of indexed entries](bug-search-fails-after-lost-epoch.md)
 - [The search index could be of another branch than the log](bug-search-index-of-other-branch.md)
+- [A search reported a root-final packet as absent](bug-search-trusts-foreign-block.md)
 - [`orbital serve` aborted when its profile changed during a search](bug-serve-aborts-at-reload.md)
 - [`orbital serve` exited at a reload if a file was unreadable](bug-serve-exits-at-reload.md)
 - [A mission gate kept its operator from cancelling a burn](bug-shared-key-starves-cancellation.md)
@@ -512,11 +584,15 @@ Each entry says who found the bug, its cause, the fix, the test and the cost. Th
 - [A submission failed with `not-found` during `close-epoch`](bug-submission-not-found-at-closing.md)
 - [A subscription never leaves a partly lost or withheld epoch](bug-subscription-stops-at-unreadable-epoch.md)
 - [A campaign table read `86.400` as 86.4 seconds](bug-table-time-is-ambiguous.md)
+- [A crash left forwarded telemetry without a digest](bug-telemetry-forwarded-without-digest.md)
+- [`telemetry verify` passed a reordered file, and failed true ones](bug-telemetry-verify-sources.md)
+- [Timestamps of a general-purpose certificate were accepted, and valid ones refused](bug-timestamp-certificate-purposes.md)
 - [A token alone could fill an operator's share of uploads](bug-token-uploads-images.md)
 - [An outbox kept its entries under an invented anchor](bug-unprovable-anchor-keeps-outbox.md)
 - [An upgraded mission gate logged digests twice](bug-upgrade-repeats-submission.md)
 - [A lost dictionary of several files could not be uploaded again](bug-upload-takes-one-dictionary-file.md)
 - [During a fork, a write was answered with another client's entry](bug-write-answered-with-other-branch.md)
+- [A Yamcs entry ran twice, at once, or got no result](bug-yamcs-entry-repeated-or-dropped.md)
 
 ### Tests and documentation
 
