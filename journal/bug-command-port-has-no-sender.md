@@ -13,7 +13,7 @@ does. The gate receives the same bytes from the same socket. So no fix keeps the
 | Count the gate's signature as nobody's | Satellites in flight would still count it |
 | Accept only local sockets of the gate's own user | Keeps out other users of the machine, but not those of mission control or of a tunnel |
 | Log a hazardous packet unsigned, and let any two people sign it | An existing script's single `approve` would succeed, and release nothing |
-| **Log it unsigned, and let its owner sign first** | Chosen, and the only one built. Such a script fails with the cause |
+| **Log it unsigned, and let its owner sign first** | Chosen, and the only one that is always on. Such a script fails with the cause |
 
 **Fix.** The gate logs a hazardous packet without a signature. Its operator, the order's owner, signs with `approve`, and then an approver does. Satellites of every release enforce this, because the
 first signature does not exist until then.
@@ -22,6 +22,9 @@ first signature does not exist until then.
 the unsigned copy. `void_unsigned_packet_with_its_owner` and `name_revoked_owner_who_has_signed_packet_of_mission_gate` cover them.
 
 **Cost.** One more step and entry per hazardous packet, and an upgrade step. A site whose approvers cannot reach the port can keep the old steps with `sign_hazardous_commands = true`. No format changes.
+
+**Other users of the machine.** `allowed_users` accepts a TCP connection only if the kernel's table of sockets names one of those users as its holder. It is off by default, because an existing mission control system may run as
+any user. A UDP sender can close its socket before the gate looks, so UDP has no such check. `accept_only_open_connection_of_an_allowed_user` tests it.
 
 **The flight software's port** has no fix in this project. A datagram goes from its sender through the kernel to another program, and no code of Orbital sees it. Only that program or its host can refuse
 it, by binding to the loopback address. Flight software that implements `FlightSoftware` needs no port.

@@ -130,6 +130,7 @@ fn format_notice(notice: &Notice, utc: UtcScale) -> String {
         Notice::Cancel(passes) => format!("request to cancel {} passes", passes.len()),
         Notice::UrgentBookings(passes) => format!("{} urgent passes booked", passes.len()),
         Notice::UplinkOffers(offers) => format!("{} uplinks offered for new commands", offers.len()),
+        Notice::Refusals(refusals) => format!("{} requests refused", refusals.len()),
         Notice::Heartbeat(heartbeat) => {
             let role = heartbeat.term.map_or("standby".to_owned(), |term| format!("term {term}"));
             let end = utc.format_time(heartbeat.expires_at);

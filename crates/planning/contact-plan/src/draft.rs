@@ -93,10 +93,10 @@ impl FleetPlan {
         }
     }
 
-    /// Counts the notices other than heartbeats and offers, also those that a later one has withdrawn or replaced.
+    /// Counts the notices other than heartbeats, offers and refusals, also those that a later one has withdrawn or replaced.
     fn count_notices(&self, planner: PrincipalId) -> usize {
         self.list_notices(planner)
-            .filter(|notice| !matches!(notice, Notice::Heartbeat(_) | Notice::UplinkOffers(_)))
+            .filter(|notice| !matches!(notice, Notice::Heartbeat(_) | Notice::UplinkOffers(_) | Notice::Refusals(_)))
             .count()
     }
 

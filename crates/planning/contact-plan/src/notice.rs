@@ -19,6 +19,7 @@ const URGENT_NOTICE_LIFETIME_MS: u64 = 5 * 60_000;
 pub const OFFER_LIFETIME_MS: u64 = 20 * 60_000;
 /// The Borsh tag of [`Notice::UplinkOffers`].
 const OFFERS_TAG: u8 = 6;
+const REFUSALS_TAG: u8 = 8;
 
 /// Where notices of operators overlap, the later one holds.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -42,6 +43,9 @@ pub enum Notice {
     UplinkOffers(Vec<UplinkOffer>),
     /// An outage of a whole center, which clients and alerts also respect. It needs format 4.
     Maintenance(NodePeriod),
+    /// The planner service's refusals that do not fit in its heartbeat. It renews them as it does offers, and no pass carries them.
+    #[serde(skip_deserializing)]
+    Refusals(Vec<RequestRefusal>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
@@ -90,10 +94,11 @@ pub struct InstanceReport {
     pub refusals: Vec<RequestRefusal>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct RequestRefusal {
     pub booking: PassBooking,
     /// The time of the request, so that a repeated one is tried again.
+    #[serde(rename = "issued_at_ms")]
     pub issued_at: MissionTime,
     pub reason: String,
 }
@@ -138,6 +143,11 @@ impl Notice {
         is_notice(change) && change.difference.get(1) == Some(&OFFERS_TAG)
     }
 
+    /// Returns whether only clients read `change`, so that no pass carries it.
+    pub fn is_for_clients(change: &PlanChange) -> bool {
+        is_notice(change) && matches!(change.difference.get(1), Some(&(OFFERS_TAG | REFUSALS_TAG)))
+    }
+
     /// Returns the change that `planner` signs. It expires when the notice has no more effect.
     pub fn create_change(&self, planner: PrincipalId, base_plan: Hash, issued_at: MissionTime) -> PlanChange {
         let expires_at = match self {
@@ -147,7 +157,7 @@ impl Notice {
             }
             Self::Heartbeat(heartbeat) => heartbeat.expires_at,
             Self::UrgentBookings(_) => issued_at.add_ms(URGENT_NOTICE_LIFETIME_MS),
-            Self::UplinkOffers(_) => issued_at.add_ms(OFFER_LIFETIME_MS),
+            Self::UplinkOffers(_) | Self::Refusals(_) => issued_at.add_ms(OFFER_LIFETIME_MS),
         };
         let sequence = FIRST_SEQUENCE.saturating_add(issued_at.0);
         PlanChange {
@@ -171,7 +181,7 @@ impl Notice {
                 }
                 passes.iter().try_for_each(|pass| pass.validate_fields(registry, now))
             }
-            Self::Heartbeat(_) | Self::UrgentBookings(_) | Self::UplinkOffers(_) => Ok(()),
+            Self::Heartbeat(_) | Self::UrgentBookings(_) | Self::UplinkOffers(_) | Self::Refusals(_) => Ok(()),
         }
     }
 }

@@ -3,6 +3,7 @@
 use crate::marked_edits::list_marked_requests;
 use crate::{
     ContactPlan, Heartbeat, MAX_NOTICE_PASS_COUNT, MissionTime, NodeId, NodePeriod, Notice, Pass, PassBooking,
+    RequestRefusal,
 };
 use orbital_protocol::{PlanChangeSet, PrincipalId, Registry, Role};
 use serde::Serialize;
@@ -28,6 +29,8 @@ pub struct NoticeSummary {
     requests: BTreeMap<[NodeId; 2], Vec<BookingRequest>>,
     /// The bookings that a later one overlaps. If that one is not met, the plan still has their passes.
     replaced_requests: Vec<BookingRequest>,
+    /// Those beyond the active instance's heartbeat.
+    further_refusals: Vec<RequestRefusal>,
     pub service: ServiceStatus,
 }
 
@@ -138,6 +141,7 @@ impl NoticeSummary {
                     summary.service.retained_until = change.expires_at.max(summary.service.retained_until);
                     heartbeats.push(heartbeat);
                 }
+                Notice::Refusals(refusals) => summary.further_refusals.extend(refusals),
                 Notice::UrgentBookings(_) | Notice::UplinkOffers(_) => {}
             }
         }
@@ -232,7 +236,8 @@ impl NoticeSummary {
     fn create_status(&self, booking: PassBooking, request: Option<&BookingRequest>, is_planned: bool) -> BookingStatus {
         let open_request = request.filter(|request| request.is_cancellation == is_planned);
         let reason = open_request.and_then(|request| {
-            let mut refusals = self.service.get_active_instance()?.report.refusals.iter();
+            let reported = self.service.get_active_instance().into_iter().flat_map(|active| &active.report.refusals);
+            let mut refusals = reported.chain(&self.further_refusals);
             let refusal =
                 refusals.find(|refusal| refusal.booking == request.booking && refusal.issued_at == request.issued_at);
             Some(refusal?.reason.clone())

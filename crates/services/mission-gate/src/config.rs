@@ -55,6 +55,10 @@ pub struct CommandPort {
     /// The hosts that may send. Empty: this machine only.
     #[serde(default)]
     pub allowed_hosts: Vec<IpAddr>,
+    /// The numbers of the local users whose TCP connections may send. Empty: every user, since mission control often runs as
+    /// another one than the gate. See `journal/bug-command-port-has-no-sender.md`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub allowed_users: Vec<u32>,
     /// Accepts UDP from other machines. Off by default, because a UDP source address can be forged; turn it on only
     /// if the network drops forged addresses. See `journal/mission-control-gate.md`.
     #[serde(default)]
@@ -220,6 +224,13 @@ impl ConfigFile for GateConfig {
                 ));
             }
             check_input(port.input, &port.allowed_hosts)?;
+            let is_local_server = matches!(port.input, Endpoint::TcpServer(address) if address.ip().is_loopback());
+            if !port.allowed_users.is_empty() && !is_local_server {
+                return Err(format!(
+                    "allowed_users needs a tcp_server on a loopback address, and the input is {}",
+                    port.input
+                ));
+            }
             if matches!(port.input, Endpoint::Udp(address) if !address.ip().is_loopback()) && !port.allow_remote_udp {
                 return Err(format!(
                     "{} would take commands from other machines, whose UDP source address can be forged; use \
@@ -281,6 +292,7 @@ mod tests {
         assert_eq!(validate_port(r#"{ udp = "127.0.0.1:1" }"#, ""), Ok(()));
         assert!(validate_port(tcp, "").unwrap_err().contains("allowed_hosts"));
         assert_eq!(validate_port(tcp, hosts), Ok(()));
+        assert!(validate_port(r#"{ udp = "127.0.0.1:1" }"#, "allowed_users = [1]").unwrap_err().contains("tcp_server"));
         assert!(validate_port(udp, hosts).unwrap_err().contains("allow_remote_udp"));
         assert_eq!(validate_port(udp, &format!("{hosts}\nallow_remote_udp = true")), Ok(()));
     }

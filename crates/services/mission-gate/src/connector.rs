@@ -2,6 +2,7 @@
 
 use crate::config::is_host_allowed;
 use crate::failures::FailureCounter;
+use crate::peer_user::check_peer_user;
 use crate::{Endpoint, GateEvent};
 use anyhow::Context;
 use futures::StreamExt;
@@ -26,7 +27,12 @@ const KEEPALIVE_PROBE_COUNT: u32 = 4;
 pub(crate) const PEER_TIMEOUT: Duration = KEEPALIVE_INTERVAL.saturating_mul(KEEPALIVE_PROBE_COUNT + 1);
 
 pub(crate) enum Connector {
-    Server { listener: Cell<Option<TcpListener>>, address: SocketAddr, allowed_hosts: Vec<IpAddr> },
+    Server {
+        listener: Cell<Option<TcpListener>>,
+        address: SocketAddr,
+        allowed_hosts: Vec<IpAddr>,
+        allowed_users: Vec<u32>,
+    },
     Client(SocketAddr),
 }
 
@@ -34,7 +40,19 @@ impl Connector {
     pub async fn bind_server(address: SocketAddr, allowed_hosts: &[IpAddr]) -> anyhow::Result<Self> {
         let listener = TcpListener::bind(address).await.with_context(|| format!("cannot listen on TCP {address}"))?;
         let address = listener.local_addr()?;
-        Ok(Self::Server { listener: Cell::new(Some(listener)), address, allowed_hosts: allowed_hosts.to_vec() })
+        Ok(Self::Server {
+            listener: Cell::new(Some(listener)),
+            address,
+            allowed_hosts: allowed_hosts.to_vec(),
+            allowed_users: Vec::new(),
+        })
+    }
+
+    /// Makes a server end each connection that none of the local `users` holds, unless that list is empty.
+    pub fn set_allowed_users(&mut self, users: &[u32]) {
+        if let Self::Server { allowed_users, .. } = self {
+            *allowed_users = users.to_vec();
+        }
     }
 
     /// Calls `serve_connection` for each connection that is made before `stop`, and returns when they have all ended. A
@@ -45,8 +63,9 @@ impl Connector {
         stop: &CancellationToken,
         log_event: &dyn Fn(&GateEvent),
     ) {
+        let allowed_users = if let Self::Server { allowed_users, .. } = self { &allowed_users[..] } else { &[] };
         let serve_and_report = async |stream, peer| {
-            let result = match enable_keepalive(&stream) {
+            let result = match check_peer_user(&stream, allowed_users).and_then(|()| enable_keepalive(&stream)) {
                 Ok(()) => serve_connection(stream, peer).await,
                 Err(error) => Err(error),
             };

@@ -95,7 +95,10 @@ impl MissionGate {
         let mut command_ports = Vec::new();
         let mut telemetry_ports = Vec::new();
         for mut port in config.command_ports {
-            let input = Input::bind_input(port.input, &port.allowed_hosts).await?;
+            let mut input = Input::bind_input(port.input, &port.allowed_hosts).await?;
+            if let Input::Tcp(connector) = &mut input {
+                connector.set_allowed_users(&port.allowed_users);
+            }
             let member = SequenceMember { port: format_port_name(port.satellite, port.input), replaces: None };
             let sequence = (!port.unordered).then_some(member);
             port.input = input.get_endpoint()?;

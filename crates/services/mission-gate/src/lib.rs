@@ -25,6 +25,7 @@ mod issuer_batch;
 mod migration;
 mod multicast;
 mod open_commands;
+mod peer_user;
 mod pending_table;
 mod port_ledger;
 mod port_losses;

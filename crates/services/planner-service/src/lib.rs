@@ -8,6 +8,7 @@ mod commands;
 mod inputs;
 mod lease;
 mod ledger;
+mod logged_refusals;
 mod offers;
 mod requests;
 mod service;

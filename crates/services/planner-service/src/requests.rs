@@ -8,8 +8,9 @@ use orbital_protocol::{MissionTime, Registry};
 use std::collections::BTreeMap;
 
 /// These two limits keep a heartbeat within the size of a plan change.
-const MAX_REPORTED_REFUSAL_COUNT: usize = 48;
+pub(crate) const MAX_REPORTED_REFUSAL_COUNT: usize = 48;
 const MAX_REASON_BYTES: usize = 120;
+pub(crate) const STATION_REFUSAL_PREFIX: &str = "the station refused: ";
 
 /// Per pass that a station has refused to book or to cancel, the time and the station's reason.
 pub(crate) type StationRefusals = BTreeMap<Pass, (MissionTime, String)>;
@@ -25,7 +26,7 @@ pub(crate) struct RequestContext<'a> {
 }
 
 impl RequestContext<'_> {
-    /// Returns `plan` with every request that can be met, and the reasons for the earliest of the others.
+    /// Returns `plan` with every request that can be met, and the reasons for the others, earliest first.
     pub fn apply_requests(&self, plan: &ContactPlan) -> (ContactPlan, Vec<RequestRefusal>) {
         let mut requests = Vec::from_iter(self.notices.list_requests());
         requests.sort_by_key(|request| (!request.is_cancellation, request.issued_at));
@@ -51,7 +52,6 @@ impl RequestContext<'_> {
             }
         }
         refusals.sort_by_key(|refusal| refusal.booking);
-        refusals.truncate(MAX_REPORTED_REFUSAL_COUNT);
         (plan, refusals)
     }
 
@@ -81,7 +81,7 @@ impl RequestContext<'_> {
             if let Some((time, reason)) = self.station_refusals.get(booking)
                 && *time >= request.issued_at
             {
-                return Err(format!("the station refused: {reason}"));
+                return Err(format!("{STATION_REFUSAL_PREFIX}{reason}"));
             }
             if booking.start < self.first_start {
                 return Err(format!(

@@ -4,8 +4,9 @@ use crate::commands::CommandWatcher;
 use crate::inputs::InputFiles;
 use crate::lease::{HeartbeatTask, InstanceState};
 use crate::ledger::Ledger;
+use crate::logged_refusals::{LoggedRefusals, draft_refusals};
 use crate::offers::{are_offers_due, draft_offers};
-use crate::requests::RequestContext;
+use crate::requests::{MAX_REPORTED_REFUSAL_COUNT, RequestContext};
 use crate::settlement::PlanEdit;
 use crate::stations::{RequestScope, Stations};
 use crate::unlisted_changes::UnlistedChanges;
@@ -16,13 +17,13 @@ use orbital_client::{Client, LinkReports, LoggedPlanChanges};
 use orbital_config::{ClientProfile, PlannerConfig};
 use orbital_contact_plan::{
     Antennas, ContactPlan, FleetPlan, InstanceReport, MAX_NOTICE_PASS_COUNT, Notice, NoticeSummary, Pass,
-    ServiceStatus, UplinkOffer, UtcScale,
+    RequestRefusal, ServiceStatus, UplinkOffer, UtcScale,
 };
 use orbital_planner::{
     BookingAction, BookingChange, BookingReason, BookingRules, Decision, OpenCommand, Planner, PlannerInput,
     PlannerOptions,
 };
-use orbital_protocol::{Hash, NodeId, PlanChange, PrincipalId};
+use orbital_protocol::{Hash, NodeId, PlanChange, PrincipalId, SignedPlanChange};
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -57,6 +58,9 @@ struct Service {
     commands: CommandWatcher,
     unlisted_changes: UnlistedChanges,
     urgent_bookings: UrgentBookings,
+    logged_refusals: LoggedRefusals,
+    /// Those of the last decision that do not fit in `report`.
+    further_refusals: Vec<RequestRefusal>,
     /// The centers whose plan changes this process may lack, since it has never read their log, a mirror or their gateway.
     unseen_centers: BTreeSet<NodeId>,
     offer_task: Option<tokio::task::JoinHandle<()>>,
@@ -83,6 +87,8 @@ pub async fn run_service(config: &PlannerConfig, profile: &ClientProfile) -> any
         commands: CommandWatcher::new(client, ledger.clock.get_time(), UrgentBookings::compute_lookback_ms(&options)),
         unlisted_changes: UnlistedChanges::default(),
         urgent_bookings: UrgentBookings::default(),
+        logged_refusals: LoggedRefusals::default(),
+        further_refusals: Vec::new(),
         unseen_centers: profile.validators.iter().map(|validator| validator.center).collect(),
         offer_task: None,
     };
@@ -170,12 +176,14 @@ impl Service {
         let phase_count = self.commands.count_phases(self.ledger.get_preferred_center(), &reports).await;
         let commands = self.commands.list_open_commands(now, &reports).await;
         let notices = &NoticeSummary::from_changes(&plan.changes, now);
+        self.add_refusals(plan.changes.list_changes().map(|(_, signed)| signed));
+        self.logged_refusals.restore_refusals(notices, now, &mut self.stations.refusals);
         self.stations.expire_refusals(now, notices);
         self.record_progress(MAX_WALL_SEARCH);
         let (target, decision, offers) =
             block_in_place(|| self.decide_target(now, &plan, notices, &reports, &commands, phase_count));
         self.record_progress(Duration::ZERO);
-        self.publish_offers(&plan, &offers);
+        self.publish_notices(&plan, &offers);
 
         let mut edit = PlanEdit::new(&plan.current, target, self.create_antennas(&plan), self.options.rules.slew_ms);
         let is_optional =
@@ -224,17 +232,19 @@ impl Service {
         Ok(())
     }
 
-    /// Offers are advice, so the cycle does not wait for them, and the next one repeats those that are lost.
-    fn publish_offers(&mut self, plan: &FleetPlan, offers: &[UplinkOffer]) {
+    /// Offers and refusals change no plan, so the cycle does not wait for them, and the next one repeats those that are lost.
+    fn publish_notices(&mut self, plan: &FleetPlan, offers: &[UplinkOffer]) {
         let Ok(planner) = self.ledger.client.get_principal() else { return };
-        let changes = draft_offers(plan, offers, planner, self.ledger.clock.get_time());
+        let now = self.ledger.clock.get_time();
+        let mut changes = draft_offers(plan, offers, planner, now);
+        changes.extend(draft_refusals(plan, &self.further_refusals, planner, now));
         if changes.is_empty() || self.offer_task.as_ref().is_some_and(|task| !task.is_finished()) {
             return;
         }
         let ledger = self.ledger.clone();
         self.offer_task = Some(tokio::spawn(async move {
             if let Err(error) = ledger.client.log_plan_changes(ledger.get_preferred_center(), &changes).await {
-                tracing::debug!(%error, "cannot log the offered uplinks");
+                tracing::debug!(%error, "cannot log the offered uplinks and the refusals");
             }
         }));
     }
@@ -242,7 +252,14 @@ impl Service {
     fn add_logged_changes(&mut self, logged: LoggedPlanChanges) {
         let context = self.ledger.client.get_session().get_context();
         self.urgent_bookings.add_logged_changes(context, self.ledger.clock.get_time(), &logged);
-        self.ledger.add_logged_changes(logged.list_unvoided_changes());
+        let changes = logged.list_unvoided_changes();
+        self.add_refusals(&changes);
+        self.ledger.add_logged_changes(changes);
+    }
+
+    fn add_refusals<'a>(&mut self, changes: impl IntoIterator<Item = &'a Arc<SignedPlanChange>>) {
+        let session = self.ledger.client.get_session();
+        self.logged_refusals.add_changes(session.get_context(), &session.get_head().state.registry, changes);
     }
 
     fn draft_urgent_notices(
@@ -312,7 +329,8 @@ impl Service {
             antennas: &self.create_antennas(plan),
             slew_ms: self.options.rules.slew_ms,
         };
-        let (requested, refusals) = context.apply_requests(&plan.current);
+        let (requested, mut refusals) = context.apply_requests(&plan.current);
+        self.further_refusals = refusals.split_off(refusals.len().min(MAX_REPORTED_REFUSAL_COUNT));
         self.report.refusals = refusals;
         // Without valid input files nothing is offered, and outages and requests still apply.
         let inputs = self.files.get_inputs();

@@ -69,7 +69,7 @@ impl PlanSession {
                     edited_satellites.entry(*hash).or_insert_with(|| EditedSatellites::from_change(&signed.change));
                 edited.has_satellite(peer, now)
             } else {
-                self.kind == SessionKind::Wan || !Notice::has_offers(&signed.change)
+                self.kind == SessionKind::Wan || !Notice::is_for_clients(&signed.change)
             }
         })
     }
