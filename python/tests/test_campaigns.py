@@ -90,6 +90,22 @@ def test_verify_outcomes_of_routine_campaign_that_is_signed_as_a_sequence(operat
     wait_until(lambda: [operator.get_command(report["id"]).outcome for report in reports] == expected)
 
 
+def test_release_no_part_of_a_large_campaign_whose_last_command_conflicts(deployment, operator, tmp_path):
+    packet = "1100c0000f9f" + "00" * 4000
+    steps = [f'[[step]]\npacket = "{packet}"\nexecute_at = "+{1800 + 10 * index}min"\n' for index in range(70)]
+    path = tmp_path / "large.toml"
+    path.write_text('name = "large"\nsatellites = [3]\n' + "".join(steps))
+    campaign_id = operator.issue_campaign(path)
+    with deployment.create_client("operator-2") as approver:
+        burn = approver.issue_command(3, BURN, execute_at_ms=operator.get_command(campaign_id).order["execute_at"])
+        operator.approve_command(burn, allow_conflicts=True)
+        with pytest.raises(ApiError, match=burn):
+            approver.approve_campaign(campaign_id)
+        assert not any(command.report["is_authorized"] for command in approver.get_campaign(campaign_id).commands)
+        approver.cancel_command(burn)
+    operator.cancel_campaign(campaign_id)
+
+
 def test_refuse_altered_campaign_and_dictionary(deployment, operator, monkeypatch):
     campaign_id = operator.issue_campaign(CAMPAIGN_PATH)
     with deployment.create_client("operator-2") as approver:

@@ -87,6 +87,36 @@ async fn confirm_repetition_to_the_own_gateway_after_the_last_cancellation() {
     assert_eq!(indexes.len(), CANCELLATION_COUNT);
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn confirm_repetition_after_a_restart_only_behind_the_newest_cancellation() {
+    let mut center = TestCenter::start_processes().await;
+    let client = FleetSpec::FIRST_OPERATOR;
+    for sequence in 0..3 {
+        let order = TestFleet::create_order(NodeId(1), HOUSEKEEPING_APID, sequence.into()).create_cancellation([0; 16]);
+        let entries = vec![Entry::Command(Box::new(center.fleet.sign_command(order, &[client])))];
+        let submission = Submission { log: LOG, client, sequence, stream: Default::default(), entries };
+        let signed = submission.sign(&center.fleet.context, &*center.fleet.create_signer(KeyOwner::Principal(client)));
+        center.wait_until_ready(1..=7).await;
+        center.connect_client(client, 1).await.submit_signed(&signed).await.unwrap();
+        // Each validator has committed it before the kill, whichever of them connects first.
+        for number in 1..=7 {
+            wait_until("the cancellation is committed", async || center.get_status(number).await.size > sequence).await;
+        }
+        (1..=7).for_each(|number| center.kill_process(number));
+        (1..=7).for_each(|number| center.start_process(number));
+        let mut connection = accept_validator(&center).await;
+        let mut indexes = BTreeSet::new();
+        loop {
+            match read_message(&mut connection).await {
+                ToGateway::Command(bundle) => _ = indexes.insert(bundle.index),
+                ToGateway::CancellationsRepeated => break,
+                _ => {}
+            }
+        }
+        assert_eq!(indexes.len() as u64, sequence + 1);
+    }
+}
+
 /// Returns the next head that the validator sends to a gateway at genesis.
 async fn receive_head(center: &TestCenter, connection: &mut Connection) -> RootSnapshot {
     let genesis = center.fleet.genesis.create_snapshot();

@@ -50,8 +50,9 @@ impl Registry {
         } else {
             Some(self.hazard_table.classify_action(&order.action))
         };
-        // A group link can end the other members, and does not show their classes.
-        let link_class = order.extensions.group.as_ref().map(|_| CommandClass::Hazardous);
+        // A group link can end the other members, and does not show their classes. Validators of format 4 must agree on blocks.
+        let has_hazardous_link = order.extensions.group.is_some() && self.get_format() >= FleetFormat::V5;
+        let link_class = has_hazardous_link.then_some(CommandClass::Hazardous);
         let mut classes = order_class.into_iter().chain(link_class);
         if let Some(class) = limits.class.filter(|class| classes.any(|other| other != *class)) {
             return Err(LimitError::Class { principal, class });

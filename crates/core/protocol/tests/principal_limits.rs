@@ -152,3 +152,23 @@ fn let_limited_principal_confirm_only_what_it_could_sign() {
         assert_eq!((target.authorize(context, registry).is_ok(), is_effective), (expected, expected), "{order:?}");
     }
 }
+
+#[test]
+fn keep_routine_replacement_valid_in_format_4_unless_it_ends_a_burn() {
+    let limits = PrincipalLimits { class: Some(CommandClass::Routine), ..Default::default() };
+    let spec =
+        FleetSpec { format: FleetFormat::V4, principal_limits: [(APPROVER, limits)].into(), ..FleetSpec::new(4, 1) };
+    let fleet = TestFleet::create_standard(&spec);
+    for (apid, expected) in [(HOUSEKEEPING_APID, true), (BURN_APID, false)] {
+        let original = TestFleet::create_order(NodeId(1), apid, 1);
+        let mut order = TestFleet::create_order(NodeId(1), HOUSEKEEPING_APID, 2);
+        order.set_group_link(GroupLink {
+            first: Some(GroupMember::from_order(&original)),
+            revision: 1,
+            ..Default::default()
+        });
+        assert_eq!(authorize_order(&fleet, order.clone(), &BOTH), Ok(()));
+        let signed = fleet.sign_command(order, &BOTH);
+        assert_eq!(signed.has_limits_to_end(&original, &fleet.context, &fleet.genesis.registry), expected);
+    }
+}

@@ -134,6 +134,14 @@ impl CommandTracker {
         self.first_awaiting_index
     }
 
+    /// Returns the index of the first cancellation that waits for a receipt.
+    pub(crate) fn find_awaiting_cancellation(&self, source: &BundleSource<'_>) -> Option<u64> {
+        let first_index = self.first_awaiting_index?;
+        let shares = self.shares.iter().filter(|(id, _)| id.is_cancellation);
+        let is_awaiting = |index: &&u64| source.select_status(**index, &self.open[*index]).is_none();
+        shares.filter_map(|(_, share)| share.deliverable_indexes.range(first_index..).find(is_awaiting)).min().copied()
+    }
+
     /// Returns the usage if it may have changed since the last call.
     pub(crate) fn poll_cancellation_usage(&mut self) -> Option<CancellationUsage> {
         let mut shares = Vec::from_iter(self.shares.iter_mut().filter(|(id, _)| id.is_cancellation));

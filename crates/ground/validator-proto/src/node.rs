@@ -40,7 +40,8 @@ pub struct ValidatorNode<Log: EpochLog, ReplyAddress> {
     /// The gateways whose last head was older than that of `root`, each with whether its registry was too.
     lagging_gateways: BTreeMap<NodeId, bool>,
     /// The gateways that have asked for a repetition since their last [`ToGateway::CancellationsRepeated`].
-    unconfirmed_gateways: BTreeSet<NodeId>,
+    /// Each has the size of the current log at which only receipts were missing, below which all cancellations must leave first.
+    unconfirmed_gateways: BTreeMap<NodeId, Option<u64>>,
     gateway_survey: GatewaySurvey,
     /// See [`NodeView::has_head_of_gateway`].
     has_head_of_gateway: bool,
@@ -68,7 +69,7 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
             root_stage: StageSlot::new(root_stage),
             has_root_changed: true,
             lagging_gateways: BTreeMap::new(),
-            unconfirmed_gateways: BTreeSet::new(),
+            unconfirmed_gateways: BTreeMap::new(),
             gateway_survey: GatewaySurvey::default(),
             has_head_of_gateway: false,
             succession: Succession::new(clocks.monotonic_time),
@@ -264,7 +265,7 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
                 return;
             }
             FromGateway::RepeatCommands => {
-                self.unconfirmed_gateways.insert(gateway);
+                self.unconfirmed_gateways.insert(gateway, None);
                 return self.epochs.values_mut().for_each(|epoch| epoch.repeat_gateway_messages(gateway));
             }
             FromGateway::Evidence(evidence) => (Some(evidence.get_log()), FinalityInput::Evidence(evidence)),
@@ -520,14 +521,22 @@ impl<Log: EpochLog, ReplyAddress> ValidatorNode<Log, ReplyAddress> {
         }
         let current_log = self.root.snapshot.state.registry.get_current_log(center);
         let mut own_epochs = self.epochs.values().filter(|epoch| epoch.view.log.center == center);
-        if current_log.is_some_and(|log| self.epochs.contains_key(&log))
-            && own_epochs.all(|epoch| epoch.is_indexed && epoch.finality.is_idle() && !epoch.is_behind_peers())
-        {
-            for gateway in self.unconfirmed_gateways.clone() {
-                if !self.has_gateway_backlog(gateway) && self.lagging_gateways.get(&gateway) != Some(&true) {
-                    self.unconfirmed_gateways.remove(&gateway);
-                    self.effects.gateway_messages.push((Some(gateway), ToGateway::CancellationsRepeated));
-                }
+        let Some(current_epoch) = current_log.and_then(|log| self.epochs.get(&log)) else { return };
+        if !own_epochs.all(|epoch| epoch.is_indexed && epoch.finality.is_idle() && !epoch.is_behind_peers()) {
+            return;
+        }
+        for gateway in Vec::from_iter(self.unconfirmed_gateways.keys().copied()) {
+            if self.has_gateway_backlog(gateway)
+                || self.lagging_gateways.get(&gateway) == Some(&true)
+                || self.epochs.values().any(|epoch| epoch.is_repetition_pending(gateway))
+            {
+                continue;
+            }
+            let size = current_epoch.view.active_branch.reader.get_size();
+            let required_size = *self.unconfirmed_gateways.entry(gateway).or_default().get_or_insert(size);
+            if current_epoch.awaiting_cancellation_index.is_none_or(|index| index >= required_size) {
+                self.unconfirmed_gateways.remove(&gateway);
+                self.effects.gateway_messages.push((Some(gateway), ToGateway::CancellationsRepeated));
             }
         }
     }

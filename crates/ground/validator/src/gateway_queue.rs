@@ -4,7 +4,7 @@
 //! here once, behind every other message and every cancellation, and their authors take turns.
 
 use orbital_net::{Frame, SendError};
-use orbital_protocol::{CommandBundle, LogId, PrincipalId, Registry, ToGateway};
+use orbital_protocol::{CommandBundle, Ed25519PublicKey, LogId, PrincipalId, Registry, ToGateway};
 use std::collections::{BTreeMap, VecDeque};
 
 /// A root head in chunks comes on top of the other messages.
@@ -21,10 +21,20 @@ pub(crate) struct GatewayQueue {
     cancellations: BundleQueue,
     /// [`ToGateway::CancellationsRepeated`], which follows `cancellations`.
     confirmation: Option<Frame>,
+    /// They wait for the first confirmation, since a cancellation may have been dropped before this connection.
     commands: BundleQueue,
+    is_released: bool,
 }
 
 impl GatewayQueue {
+    /// A replaced or retired validator may never confirm, and can be the only holder of a command. Its commands do not wait.
+    pub fn new(registry: &Registry, key: &Ed25519PublicKey) -> Self {
+        let logs = registry.list_active_centers().filter_map(|center| registry.get_current_log(center));
+        let is_current =
+            logs.filter_map(|log| registry.get_validators(log)).any(|set| set.find_validator(key).is_some());
+        Self { is_released: !is_current, ..Self::default() }
+    }
+
     /// `frame` encodes `message`. The queue is full only if the gateway has long stopped reading.
     pub fn push_message(&mut self, registry: &Registry, message: &ToGateway, frame: Frame) -> Result<(), SendError> {
         match message {
@@ -36,7 +46,7 @@ impl GatewayQueue {
                 };
                 queue.push_bundle(get_author(registry, bundle), (bundle.get_checkpoint().log, bundle.index), frame);
             }
-            ToGateway::CancellationsRepeated => self.confirmation = Some(frame),
+            ToGateway::CancellationsRepeated => (self.confirmation, self.is_released) = (Some(frame), true),
             _ => {
                 self.message_bytes += frame.get_byte_count();
                 self.messages.push_back(frame);
@@ -55,7 +65,7 @@ impl GatewayQueue {
         message
             .or_else(|| self.cancellations.pop_bundle())
             .or_else(|| self.confirmation.take())
-            .or_else(|| self.commands.pop_bundle())
+            .or_else(|| self.is_released.then(|| self.commands.pop_bundle())?)
     }
 }
 
@@ -130,7 +140,9 @@ mod tests {
             let message = ToGateway::Command(Box::new(bundle));
             queue.push_message(&fleet.genesis.registry, &message, encode_index(index as usize)).unwrap();
         }
-        let frames = std::iter::from_fn(|| queue.pop_frame());
+        assert!(queue.pop_frame().is_none(), "a command precedes the repetition of the cancellations");
+        queue.push_message(&fleet.genesis.registry, &ToGateway::CancellationsRepeated, encode_index(0)).unwrap();
+        let frames = std::iter::from_fn(|| queue.pop_frame()).skip(1);
         frames.map(|frame| frame.get_byte_count() - encode_index(0).get_byte_count()).collect()
     }
 

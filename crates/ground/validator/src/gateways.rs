@@ -162,7 +162,8 @@ async fn probe_gateway(node: Arc<Node>, center: NodeId, address: SocketAddr) {
 async fn handle_event(node: Arc<Node>, center: NodeId, outbox: Arc<Outbox>, event: PeerEvent) {
     match event {
         PeerEvent::Up => {
-            *outbox.queue.lock() = Some(GatewayQueue::default());
+            let key = node.get_identity().keys.get_ed25519_key();
+            *outbox.queue.lock() = Some(GatewayQueue::new(&node.get_snapshot().state.registry, &key));
             outbox.awaits_head.store(true, Ordering::Relaxed);
         }
         PeerEvent::Received(payload) => match orbital_net::decode_message(&payload) {

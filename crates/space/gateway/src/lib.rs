@@ -12,6 +12,7 @@ mod machine;
 mod node;
 mod outbox;
 mod pass_log;
+mod pause_recovery;
 mod process;
 mod queries;
 mod validator_feed;

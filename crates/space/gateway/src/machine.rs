@@ -81,6 +81,10 @@ pub trait GatewayMachine: RadioNode {
     /// Runs the timers that are due and returns the effects of all input so far.
     fn poll_effects(&mut self, now: MissionTime) -> GatewayEffects;
 
+    /// Reports that the driver has read no input for a while, so that a cancellation may be unread. The driver must discard the
+    /// unsent transmits, and pass [`ToGateway::CancellationsRepeated`] only from new connections. A test double ignores it.
+    fn handle_pause(&mut self, _now: MissionTime) {}
+
     /// Both ends must open the session before either receives a message of it.
     fn open_wan_session(&mut self, now: MissionTime, peer: NodeId);
 

@@ -5,6 +5,7 @@ use crate::capacity::{Announcements, find_deferred_order, find_excess_order};
 use crate::confirmations::Confirmations;
 use crate::endorsement_collector::EndorsementCollector;
 use crate::pass_log::PassLog;
+use crate::pause_recovery::PauseRecovery;
 use crate::validator_feed::ValidatorFeed;
 use crate::vote_status::{VoteMonitor, list_blocks_in_flight, list_last_vote_heights, read_vote_progress};
 use crate::{GatewayEffects, GatewayMachine, ValidatorMessage, WanMessage};
@@ -26,6 +27,7 @@ pub struct GatewayNode {
     sequencer: Sequencer,
     accounting: Accounting,
     confirmations: Confirmations,
+    pause_recovery: Option<PauseRecovery>,
     feed: ValidatorFeed,
     collector: EndorsementCollector,
     pass_log: PassLog,
@@ -52,6 +54,7 @@ impl GatewayNode {
             accounting,
             collector,
             confirmations: Confirmations::default(),
+            pause_recovery: None,
             pass_log,
             vote_monitor: VoteMonitor::default(),
             relay,
@@ -117,6 +120,7 @@ impl RadioNode for GatewayNode {
             self.feed.get_deadline(),
             self.collector.get_deadline(),
             self.wan_deadline,
+            self.pause_recovery.as_ref().map(PauseRecovery::get_deadline),
             self.sequencer.get_deadline(),
             self.accounting.outbox.get_deadline(),
         ];
@@ -133,6 +137,9 @@ impl GatewayMachine for GatewayNode {
         if self.confirmations.is_complete(&self.relay.get_root_state().registry, self.get_center()) {
             self.relay.get_courier_mut().mark_cancellations_complete();
         }
+        let (registry, center) = (&self.relay.get_root_state().registry, self.get_center());
+        self.pause_recovery.take_if(|recovery| recovery.is_complete(now, registry, center));
+        self.relay.get_courier_mut().set_unread_cancellations(self.pause_recovery.is_some());
         let heard_satellites = self.relay.take_heard_satellites();
         self.pass_log.observe_passes(now, self.relay.get_plans().get_current_plan(), heard_satellites);
         self.vote_monitor.observe_votes(now, self.relay.get_replica());
@@ -162,6 +169,13 @@ impl GatewayMachine for GatewayNode {
             validator_messages.push(ValidatorMessage { center: Some(center), message: FromGateway::RepeatCommands });
         }
         GatewayEffects { writes, transmits, wan_messages, validator_messages, log_requests, events }
+    }
+
+    fn handle_pause(&mut self, now: MissionTime) {
+        let now = self.relay.get_clock().convert_reading(now);
+        self.pause_recovery = Some(PauseRecovery::new(now, self.relay.get_setup().clock_speed));
+        // The link would retransmit the commands and briefings that it has buffered.
+        self.relay.get_radio_mut().restart_sessions();
     }
 
     fn open_wan_session(&mut self, now: MissionTime, peer: NodeId) {
@@ -224,7 +238,10 @@ impl GatewayMachine for GatewayNode {
             }
             ToGateway::Command(bundle) => self.insert_bundle(now, log, validator, Arc::from(bundle)),
             ToGateway::CancellationsRepeated => {
-                self.confirmations.record_confirmation(&self.relay.get_root_state().registry, log, validator);
+                let since_pause = self.pause_recovery.as_mut().map(|recovery| &mut recovery.confirmations);
+                for confirmations in since_pause.into_iter().chain([&mut self.confirmations]) {
+                    confirmations.record_confirmation(&self.relay.get_root_state().registry, log, validator);
+                }
             }
             ToGateway::FinalEntries { record, leaves } => {
                 if let Err(error) = self.accounting.handle_final_entries(now, &mut self.relay, &record, &leaves) {

@@ -67,6 +67,29 @@ fn release_no_overdue_burn_from_an_empty_gateway_disk_while_the_validators_are_d
 }
 
 #[test]
+fn start_no_overdue_burn_whose_replacement_the_same_pass_carries() {
+    let mut fleet = VirtualFleet::start();
+    let original = create_overdue_order(&mut fleet, BURN_APID);
+    fleet.submit_order(&original);
+    fleet.wait_for_outcome(TARGET, original.compute_id(), Accepted);
+    fleet.stop_node(TARGET);
+    let mut replacement =
+        CommandOrder { execute_at: Some(MissionTime(12 * HOUR_MS)), ..fleet.create_order(TARGET, BURN_APID) };
+    let first = GroupMember::from_order(&original);
+    replacement.set_group_link(GroupLink {
+        first: Some(first),
+        revision: 1,
+        is_alternative: false,
+        rivals: vec![first],
+    });
+    fleet.submit_order(&replacement);
+    fleet.run_for(START_TIME.get_ms_since(fleet.now));
+    fleet.start_node(TARGET);
+    fleet.run_for(4 * HOUR_MS);
+    assert_eq!([original, replacement].map(|order| fleet.count_executions(order.compute_id())), [0, 1]);
+}
+
+#[test]
 fn release_overdue_burn_in_the_pass_in_which_the_validators_return() {
     let (mut fleet, order) = start_with_overdue_burn(true);
     fleet.run_for(100_000);
@@ -188,26 +211,49 @@ fn send_cancellation_while_waiting_for_another_center() {
     assert!(fleet.ground.list_outcomes(TARGET, order.compute_id()).contains(&Cancelled));
 }
 
-/// As after a pause of the gateway, it sends and releases commands whose cancellations it has not read yet.
-#[test]
-fn report_cancellations_as_too_late_that_a_running_gateway_has_not_read() {
+/// The gateway holds a command, and the target an overdue burn. No validator's message is read until `stopped_ledgers` is cleared.
+fn resume_paused_gateway(is_pause_reported: bool) -> (VirtualFleet, [CommandOrder; 2]) {
     let (mut fleet, burn) = start_with_overdue_burn(false);
     fleet.stop_node(TARGET);
     fleet.stopped_ledgers.clear();
     let routine = fleet.create_order(TARGET, HOUSEKEEPING_APID);
     fleet.submit_order(&routine);
     fleet.run_for(40_000);
+    fleet.stopped_ledgers = CENTERS.into();
+    if is_pause_reported {
+        fleet.report_gateway_pause(GATEWAY);
+    }
     fleet.start_node(TARGET);
-    fleet.run_for(29_000);
-    let orders = [burn, routine];
-    orders.iter().for_each(|order| release_cancellation(&mut fleet, order));
-    fleet.run_for(2 * HOUR_MS);
-    for order in orders {
-        assert_eq!(fleet.count_executions(order.compute_id()), 1);
-        assert_eq!(
-            fleet.ground.list_outcomes(TARGET, order.create_cancellation([0; 16]).compute_id()),
-            [CancelledTooLate]
-        );
+    (fleet, [burn, routine])
+}
+
+#[test]
+fn send_and_release_no_command_after_a_pause_before_the_unread_cancellations() {
+    for (is_pause_reported, expected_count, expected_kind) in [(true, 0, Executed), (false, 1, CancelledTooLate)] {
+        let (mut fleet, orders) = resume_paused_gateway(is_pause_reported);
+        fleet.run_for(29_000);
+        orders.iter().for_each(|order| release_cancellation(&mut fleet, order));
+        fleet.stopped_ledgers.clear();
+        fleet.run_for(2 * HOUR_MS);
+        for order in orders {
+            assert_eq!(
+                fleet.count_executions(order.compute_id()),
+                expected_count,
+                "is_pause_reported {is_pause_reported}"
+            );
+            let cancellation = order.create_cancellation([0; 16]).compute_id();
+            assert_eq!(fleet.ground.list_outcomes(TARGET, cancellation).last(), Some(&expected_kind));
+        }
+    }
+}
+
+#[test]
+fn send_commands_after_a_pause_once_all_centers_have_confirmed_or_timed_out() {
+    for (stopped_ledgers, duration_ms) in [(Vec::new(), 15_000), (vec![CENTERS[1]], 45_000)] {
+        let (mut fleet, orders) = resume_paused_gateway(true);
+        fleet.stopped_ledgers = stopped_ledgers;
+        fleet.run_for(duration_ms);
+        assert_eq!(orders.map(|order| fleet.count_executions(order.compute_id())), [1, 1]);
     }
 }
 

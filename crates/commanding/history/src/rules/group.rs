@@ -1,7 +1,9 @@
 //! Who may replace a command, add an alternative to it, or select among alternatives.
 
 use super::{SignerContext, check_not_cancelled, check_not_finished};
-use crate::{CommandRefusal, CommandReport, CommandStage, GroupOrder, Permission, SignatureEffect};
+use crate::{
+    CommandGroup, CommandRefusal, CommandReport, CommandRequest, CommandStage, GroupOrder, Permission, SignatureEffect,
+};
 use orbital_protocol::*;
 
 impl SignerContext {
@@ -51,7 +53,18 @@ impl SignerContext {
         let last = last.unwrap_or(&report.command.order);
         // It has no effect after the last start time of its members, and a later end could exceed a signer's expiry.
         let not_after = last.get_start_deadline().max(last.not_before.add_ms(1));
-        let order = CommandOrder { not_after, ..last.create_selection([0; 16], first, revision, choice) };
+        let mut order = CommandOrder { not_after, ..last.create_selection([0; 16], first, revision, choice) };
+        // A gateway that holds only the selection must know which overdue commands its briefing may not release.
+        let can_start = |member: &&GroupOrder| match member.role {
+            GroupRole::Replacement => true,
+            GroupRole::Alternative => group.list_selections(member.get_id()).next().is_some(),
+            GroupRole::Original | GroupRole::Selection => false,
+        };
+        let rivals = group.list_members().filter(|member| member.is_open() && Some(member.get_id()) != choice);
+        let rivals = rivals.filter(can_start).map(|member| GroupMember::from_order(member.get_order()));
+        order.extensions.group.as_mut().expect("a selection has a link").rivals =
+            rivals.take(MAX_GROUP_RIVAL_COUNT).collect();
+        let order = group.orders.iter().find_map(|other| group.match_request(&other.request, &order)).unwrap_or(order);
         self.check_limits(&order)?;
         self.check_decision_limits(report, &order)?;
         let mut requests = group.orders.iter().map(|other| std::slice::from_ref(&other.request));
@@ -141,6 +154,21 @@ impl SignerContext {
         let approved = report.group.iter().flat_map(|group| &group.orders).filter(|other| other.request.is_authorized);
         let revision = approved.map(|other| other.revision).fold(order.get_group_revision(), u32::max);
         Ok((first.unwrap_or_else(|| GroupMember::from_order(order)), revision.saturating_add(1)))
+    }
+}
+
+impl CommandGroup {
+    /// Returns the order of `request` with the nonce of `selection`, if it awaits approval and has the same effect. A member may
+    /// have ended since the request, which changes the window and the rivals.
+    fn match_request(&self, request: &CommandRequest, selection: &CommandOrder) -> Option<CommandOrder> {
+        let order = &request.command.order;
+        let is_member = |rival| self.list_members().any(|member| GroupMember::from_order(member.get_order()) == rival);
+        let mut expected =
+            CommandOrder { not_before: order.not_before, not_after: order.not_after, ..selection.clone() };
+        expected.extensions.group.as_mut()?.rivals = order.list_rivals().to_vec();
+        let is_equivalent =
+            order.not_after >= selection.not_after && order.list_rivals().iter().copied().all(is_member);
+        (is_equivalent && request.awaits_approval_of(&expected)).then_some(expected)
     }
 }
 

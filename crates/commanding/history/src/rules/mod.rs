@@ -257,10 +257,6 @@ impl CommandRequest {
     fn awaits_approval_of(&self, expected: &CommandOrder) -> bool {
         let order = &self.command.order;
         let mut expected = CommandOrder { nonce: order.nonce, ..expected.clone() };
-        if matches!(order.action, CommandAction::Select { .. }) {
-            // A member may have ended since the request, and a longer window changes nothing.
-            (expected.not_before, expected.not_after) = (order.not_before, order.not_after.max(expected.not_after));
-        }
         expected.extensions.needs_approver = true;
         expected.extensions.issued_at = order.extensions.issued_at;
         self.stage == CommandStage::AwaitingApproval && *order == expected

@@ -394,3 +394,15 @@ fn count_no_selection_that_precedes_a_hold_of_its_alternative() {
     ledger.log_outcome(&alternative, OutcomeKind::Accepted);
     assert_eq!(ledger.find_obstacle(&alternative, ledger.now), Some(Obstacle::SelectionUncertain));
 }
+
+#[test]
+fn name_replacement_in_selection_and_approve_the_request_after_it_has_ended() {
+    let mut ledger = Ledger::new();
+    let original = ledger.log_burn(HOME);
+    let replacement = log_member(&mut ledger, &original, false, &[OPERATOR, APPROVER]);
+    let selection = draft_selection(&ledger, OPERATOR, &original, true).unwrap().1;
+    assert_eq!(selection.list_rivals(), [GroupMember::from_order(&replacement)]);
+    ledger.log_order(HOME, &selection, &[OPERATOR]);
+    ledger.log_outcome(&replacement, OutcomeKind::Cancelled);
+    assert_eq!(draft_selection(&ledger, APPROVER, &original, true), Ok((SignatureEffect::SelectNone, selection)));
+}

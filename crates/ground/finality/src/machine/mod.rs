@@ -170,6 +170,13 @@ impl Finality {
         self.commands.poll_cancellation_usage()
     }
 
+    /// Returns the index of the first cancellation that [`Self::list_gateway_messages`] omits until a receipt covers it. A
+    /// client may hold one, which a restart of this validator has lost. A log that acknowledges nothing gets no new receipt.
+    pub fn find_awaiting_cancellation(&self, view: &dyn LogView) -> Option<u64> {
+        let source = BundleSource { view, prover: &self.prover, receipt: self.get_usable_receipt() };
+        self.commands.find_awaiting_cancellation(&source).filter(|_| self.is_anchoring())
+    }
+
     pub fn get_prover(&self) -> &Arc<Prover> {
         &self.prover
     }

@@ -330,3 +330,18 @@ fn prove_requested_outcome_that_follows_an_unreadable_one() {
     let messages = branch.nodes[0].machine.prove_terminal_outcomes(&view, &commands);
     assert!(matches!(&messages[..], [ToGateway::FinalEntries { leaves, .. }] if leaves[0].index == indexes[1]));
 }
+
+#[test]
+fn report_cancellation_that_lacks_its_receipt_after_a_restart() {
+    let fleet = create_fleet();
+    let mut branch = Branch::new(&fleet, &ALL);
+    let order = TestFleet::create_order(NodeId(1), BURN_APID, 0).create_cancellation([0; 16]);
+    let entry = Entry::Command(Box::new(fleet.sign_command(order, &[FleetSpec::FIRST_OPERATOR])));
+    let index = branch.commit_entry(50, entry);
+    let mut restarted = Branch { log: branch.log.clone(), now: branch.now, ..Branch::new(&fleet, &[1]) };
+    let leaves = Vec::from_iter(branch.log.list_leaves(0).map(|(index, leaf)| (index, leaf.clone())));
+    restarted.apply_input(|machine, log, now| machine.handle_commit(log, now, log.get_size(), now, &leaves));
+    assert_eq!(restarted.nodes[0].machine.find_awaiting_cancellation(&restarted.log), Some(index));
+    restarted.apply_input(|machine, log, now| machine.handle_receipt(log, now, branch.receipt.clone().unwrap()));
+    assert_eq!(restarted.nodes[0].machine.find_awaiting_cancellation(&restarted.log), None);
+}

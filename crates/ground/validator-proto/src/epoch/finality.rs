@@ -85,6 +85,7 @@ pub(crate) struct FinalityOutput {
     pub revocations: Vec<SignedGovernance>,
     pub new_prover: Option<Arc<Prover>>,
     pub new_cancellation_usage: Option<orbital_finality::CancellationUsage>,
+    pub awaiting_cancellation_index: Option<u64>,
     /// The newest head, if the log holds its anchor.
     pub matching_head: Option<Arc<RootSnapshot>>,
     pub anchored_size: u64,
@@ -374,6 +375,7 @@ impl<Reader: BranchReader> FinalityStage<Reader> {
         let is_matching = self.machine.get_branch_status() == BranchStatus::Matching;
         FinalityOutput {
             new_prover,
+            awaiting_cancellation_index: self.machine.find_awaiting_cancellation(&self.reader),
             new_cancellation_usage: self.machine.poll_cancellation_usage(),
             revocations: self.machine.get_pending_operations().list_revocations().cloned().collect(),
             matching_head: is_matching.then(|| self.machine.get_snapshot().clone()),

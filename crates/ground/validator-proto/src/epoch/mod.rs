@@ -47,6 +47,10 @@ pub(crate) struct Epoch<Log: EpochLog, ReplyAddress> {
     progress: Progress<Log::Reader>,
     /// The gateways to which the next finality job of a mirror repeats its messages.
     requesting_gateways: BTreeSet<NodeId>,
+    /// Those to which the running job does.
+    served_gateways: BTreeSet<NodeId>,
+    /// See [`orbital_finality::Finality::find_awaiting_cancellation`].
+    pub awaiting_cancellation_index: Option<u64>,
     /// See [`FinalityContext::later_logs`].
     pub later_logs: Vec<(LogId, Log::Reader)>,
     /// As of the last finality job.
@@ -115,6 +119,8 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
             finality: StageSlot::new(finality),
             progress: Progress { new_branch: None, end, control_leaves: None, receipt },
             requesting_gateways: BTreeSet::new(),
+            served_gateways: BTreeSet::new(),
+            awaiting_cancellation_index: None,
             later_logs: Vec::new(),
             cancellation_usage: CancellationUsage::default(),
             finality_deadline: Deadline { monotonic_time: None, mission_time: None },
@@ -275,6 +281,11 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
         self.finality.request_job();
     }
 
+    /// Returns whether this mirror may have released a command to `gateway`, and has yet to repeat its cancellations.
+    pub fn is_repetition_pending(&self, gateway: NodeId) -> bool {
+        self.is_indexed && (self.requesting_gateways.contains(&gateway) || self.served_gateways.contains(&gateway))
+    }
+
     /// Returns the revocations that are pending in this log.
     pub fn finish_finality_job(
         &mut self,
@@ -304,6 +315,8 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
             self.adopt_matching_head(head);
         }
         self.is_indexed = true;
+        self.served_gateways.clear();
+        self.awaiting_cancellation_index = output.awaiting_cancellation_index;
         self.survey_result.certified_size = output.certified_size;
         if output.due_anchor_size > self.due_anchor_size && self.view.mirror_progress.is_some() {
             self.transfer.request_job();
@@ -450,7 +463,8 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
         }
         if self.finality.is_job_due() {
             self.finality_deadline = Deadline { monotonic_time: None, mission_time: None };
-            for gateway in std::mem::take(&mut self.requesting_gateways) {
+            self.served_gateways = std::mem::take(&mut self.requesting_gateways);
+            for &gateway in &self.served_gateways {
                 self.finality.push_input(Origin::Local, FinalityInput::GatewayUp(gateway));
             }
             let context = FinalityContext {

@@ -138,8 +138,12 @@ pub(super) async fn approve_campaign(
 ) -> SubmissionResponse {
     let check = async {
         let reports = read_reports(&request.state, id).await?;
-        request.create_signer_context().check_campaign_approval(&reports)?;
-        check_members(&request, &reports, |order| vec![order.compute_id()])
+        let unapproved = request.create_signer_context().check_campaign_approval(&reports)?;
+        check_members(&request, &reports, |order| vec![order.compute_id()])?;
+        // The submission can be one of several, and a conflict of a later one would leave the campaign released in part.
+        let is_partial = unapproved.len() > request.signed.submission.entries.len();
+        let orders = unapproved.into_iter().filter(|_| is_partial).map(|report| &report.command.order);
+        request.check_order_conflicts(orders.collect()).await
     };
     request.relay_submission(check).await
 }

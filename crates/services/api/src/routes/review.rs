@@ -47,10 +47,14 @@ pub(super) async fn get_attachment(
 impl SubmissionRequest {
     /// Fails if the submission has the approval that releases a command whose conflicts need consent, and the request has none.
     pub async fn check_conflicts(&self) -> ApiResult<()> {
-        let registry = &self.state.client.get_session().get_head().state.registry;
         let commands = self.signed.submission.entries.iter().filter_map(Entry::get_command);
-        let mut orders =
-            Vec::from_iter(commands.filter(|command| command.signatures.len() > 1).map(|command| &command.order));
+        let approved = commands.filter(|command| command.signatures.len() > 1);
+        self.check_order_conflicts(approved.map(|command| &command.order).collect()).await
+    }
+
+    /// Does the same for an approval of `orders`.
+    pub async fn check_order_conflicts(&self, mut orders: Vec<&CommandOrder>) -> ApiResult<()> {
+        let registry = &self.state.client.get_session().get_head().state.registry;
         orders.retain(|order| registry.hazard_table.classify_action(&order.action) == CommandClass::Hazardous);
         if self.allows_conflicts || orders.is_empty() {
             return Ok(());

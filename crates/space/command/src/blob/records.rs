@@ -127,6 +127,20 @@ impl Blob {
         records
     }
 
+    /// Like [`Self::take_records`], but the first record has every chunk, since release a96668e5 reads no other. The new
+    /// segments stay in memory.
+    pub(crate) fn take_whole_records(&mut self, has_backups: bool) -> Vec<(Hash, BlobRecord)> {
+        let mut records = self.take_records(has_backups, None);
+        let segments = (0..self.segments.len()).map(|index| self.read_segment(index));
+        if let Some(segments) = segments.collect::<Option<Vec<_>>>().filter(|segments| segments.len() > 1) {
+            let chunks = segments.iter().flat_map(|chunks| chunks.iter().cloned()).collect();
+            let [name, _] = list_names(self.id, 0);
+            records.retain(|(other, _)| *other != name);
+            records.push((name, BlobRecord { id: self.id, chunks: Arc::new(chunks) }));
+        }
+        records
+    }
+
     /// Returns the chunk at `position` from the first record in which it is intact.
     pub(super) fn read_stored_chunk(&self, disk: &dyn BlobDisk, position: usize) -> Option<Arc<Chunk>> {
         let first_position = position - position % SEGMENT_CHUNK_COUNT;

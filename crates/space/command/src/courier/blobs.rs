@@ -266,12 +266,16 @@ impl BlobStore {
         ShareUsage::new(capacity, charges).has_capacity(share)
     }
 
-    /// Returns the names of the records to write, and with `None` those to delete.
-    pub fn take_changes(&mut self) -> Vec<(Hash, Option<BlobRecord>)> {
+    /// Returns the names of the records to write, and with `None` those to delete. `may_fall_back`: release a96668e5 must
+    /// be able to read them.
+    pub fn take_changes(&mut self, may_fall_back: bool) -> Vec<(Hash, Option<BlobRecord>)> {
         self.has_unsaved_segment = false;
         let mut changes = Vec::from_iter(self.obsolete_names.drain(..).map(|name| (name, None)));
         for id in std::mem::take(&mut self.changed) {
-            let records = self.blobs.get_mut(&id).map(|blob| blob.take_records(self.has_backups, self.disk.as_ref()));
+            let records = self.blobs.get_mut(&id).map(|blob| match may_fall_back {
+                true => blob.take_whole_records(self.has_backups),
+                false => blob.take_records(self.has_backups, self.disk.as_ref()),
+            });
             changes.extend(records.into_iter().flatten().map(|(name, record)| (name, Some(record))));
         }
         changes

@@ -84,8 +84,16 @@ impl Courier {
         self.incomplete_since = None;
     }
 
+    /// Sets whether cancellations may be waiting in this node's inputs. Meanwhile it sends nothing that can start a command.
+    pub fn set_unread_cancellations(&mut self, has_unread_cancellations: bool) {
+        self.has_unread_cancellations = has_unread_cancellations;
+    }
+
     /// Returns `None` while `peer` has not been sent its cancellations. A briefing then has only the time and the head.
     pub fn get_briefing_version(&self, peer: NodeId) -> Option<BriefingVersion> {
+        if self.has_unread_cancellations {
+            return None;
+        }
         let barrier = if self.needs_barrier(peer) {
             Some(self.find_sent_barrier(self.sessions.get(&peer)?, peer)?)
         } else {

@@ -211,6 +211,8 @@ pub struct Courier {
     peers: BTreeMap<NodeId, PeerState>,
     /// The start of a gateway, until [`Self::mark_cancellations_complete`].
     incomplete_since: Option<MissionTime>,
+    /// See [`Self::set_unread_cancellations`].
+    has_unread_cancellations: bool,
     invalid_count: u64,
     events: VecDeque<Event>,
     /// That of the last [`Event::Receipt`] of a command. The commands of a sequence share one.
@@ -261,6 +263,7 @@ impl Courier {
             sessions: BTreeMap::new(),
             peers: BTreeMap::new(),
             incomplete_since: is_gateway.then_some(now),
+            has_unread_cancellations: false,
             invalid_count: 0,
             events: VecDeque::new(),
             last_receipt: None,
@@ -532,7 +535,8 @@ impl Courier {
 
     /// Returns the names of the blob records to write, and with `None` those to delete.
     pub fn take_blob_changes(&mut self) -> Vec<(Hash, Option<BlobRecord>)> {
-        self.images.blobs.take_changes()
+        let may_fall_back = self.config.node.is_satellite() && self.root.registry.get_format() < FleetFormat::V4;
+        self.images.blobs.take_changes(may_fall_back)
     }
 
     pub fn get_status(&self) -> CourierStatus {

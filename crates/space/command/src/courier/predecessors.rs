@@ -42,7 +42,7 @@ impl Courier {
         }
         let held = HeldReport::new(now, Arc::new(report.clone()), 0);
         match report.to_entry().verify_satellite_signature(&self.config.verifier) {
-            Ok(KeyStatus::Current) => {
+            Ok(KeyStatus::Current | KeyStatus::Retired) => {
                 *known = Some(held);
                 self.prerequisites.record_outcome(key.0, key.1);
                 self.changes.record_change(key.0);
@@ -51,7 +51,7 @@ impl Courier {
                 self.outcomes.requested.replaced_reports.insert(key, held);
                 self.changes.record_change(key.0);
             }
-            Ok(KeyStatus::Retired) | Err(_) => {}
+            Err(_) => {}
         }
     }
 
@@ -105,10 +105,10 @@ impl Courier {
         });
         self.outcomes.requested.replaced_reports.retain(|key, _| missing.contains(key));
         let verifier = &self.config.verifier;
-        let has_current_key = |held: &HeldReport| {
-            held.report
-                .iter()
-                .all(|report| report.to_entry().verify_satellite_signature(verifier) == Ok(KeyStatus::Current))
+        let has_last_key = |held: &HeldReport| {
+            held.report.iter().all(|report| {
+                report.to_entry().verify_satellite_signature(verifier).is_ok_and(|status| status != KeyStatus::Replaced)
+            })
         };
         let targets =
             self.bundles.select_targets(|summary| summary.centers.iter().any(|center| self.lacks_active_log(*center)));
@@ -116,7 +116,7 @@ impl Courier {
         let of_retired_centers = entries.filter(|(_, held)| self.lacks_active_log(held.get_center()));
         missing.extend(of_retired_centers.map(|(command, held)| (held.get_order().satellite, *command)));
         let reports = &mut self.outcomes.requested.reports;
-        reports.retain(|key, held| missing.contains(key) && held.as_ref().is_none_or(has_current_key));
+        reports.retain(|key, held| missing.contains(key) && held.as_ref().is_none_or(has_last_key));
         missing.retain(|key| reports.entry(*key).or_default().is_none());
         for commands in Vec::from_iter(missing).chunks(FromGateway::MAX_OUTCOME_REQUEST_COUNT) {
             self.events.push_back(Event::OutcomesMissing(commands.to_vec()));

@@ -344,7 +344,7 @@ impl Courier {
         }
         self.update_queue(now, peer, session);
         // A returned outcome starts the successors of its command, so it too follows the cancellations.
-        if session.is_return_due && !session.blocked_targets.contains(&peer) {
+        if session.is_return_due && !session.blocked_targets.contains(&peer) && !self.has_unread_cancellations {
             session.is_return_due = false;
             let returned = self.list_returned_reports(now, peer, &session.known);
             session.known.extend(returned.iter().map(|forwarded| Tag::from_report(&forwarded.report)));
@@ -363,7 +363,7 @@ impl Courier {
             self.send_manifest(session, peer);
             return session.outgoing.pop_front();
         }
-        if urgency == Urgency::Immediate {
+        if urgency == Urgency::Immediate || self.has_unread_cancellations {
             let is_due = session.queue.has_urgent_cancellation()
                 && session.queue.count_sent_cancellations() < MAX_IMMEDIATE_CANCELLATION_COUNT;
             return is_due.then(|| self.pop_queued_message(now, peer, session))?;

@@ -67,13 +67,14 @@ impl Gate {
         }
     }
 
-    /// Returns whether `bundle` is a decision that needs nothing more to end a pending member, which frees a record.
+    /// Returns whether `bundle` is a decision or a selected alternative that needs nothing more to end a pending member, which
+    /// frees a record.
     fn can_end_member(&self, inputs: &GateInputs, command: CommandId, bundle: &CommandBundle) -> bool {
         let order = get_order(bundle);
-        order.is_decision()
+        let is_ready = || !self.is_blocked(inputs, command, bundle) && self.has_predecessor_record(order);
+        (order.is_decision() || self.has_pending_selection(command, order))
             && !self.list_earlier_members(order).is_empty()
-            && (order.action.is_control()
-                || (!self.is_blocked(inputs, command, bundle) && self.has_predecessor_record(order)))
+            && (order.action.is_control() || is_ready())
     }
 
     fn has_predecessor_record(&self, order: &CommandOrder) -> bool {

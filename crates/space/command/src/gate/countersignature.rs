@@ -1,6 +1,7 @@
 //! Replaces the pending copy of a command with one that has further signers, so that it outlasts the revocation of one.
+//! The command keeps its position in the queue.
 
-use super::state::{Stage, get_command};
+use super::state::{Category, QueuePosition, Record, Stage, get_command};
 use super::{Gate, GateInputs, Hold};
 use orbital_protocol::*;
 use std::collections::BTreeSet;
@@ -19,6 +20,24 @@ impl Gate {
             BTreeSet::from_iter(signers.map(|(id, _)| id))
         });
         signers.len() > known_signers.len() && signers.is_superset(&known_signers)
+    }
+
+    /// Moves the pending `command` to `position`, that of another verified copy, if that is earlier than its own.
+    pub(super) fn keep_queue_position(
+        &mut self,
+        inputs: &GateInputs,
+        command: CommandId,
+        position: Option<QueuePosition>,
+    ) {
+        let Some(record) = self.state.records.get(&command).filter(|record| record.category != Category::Control)
+        else {
+            return;
+        };
+        // A satellite can fall back to version 5 until then, which cannot read the position.
+        let is_storable = inputs.root.registry.get_format() >= FleetFormat::V5;
+        if is_storable && position.is_some() && position < record.get_queue_position() {
+            self.insert_record(command, Record { queue_position: position, ..record.clone() });
+        }
     }
 
     /// Repeats the last outcome of `command`. Its link has the new copy, which shows governance that a revocation is safe.

@@ -149,6 +149,23 @@ impl Gate {
             && self.get_group(get_group_id(command, order)).is_none_or(|group| group.choice != Some(command))
     }
 
+    /// Signs again each acceptance in the group of the held `command`. Clients confirm that only once this
+    /// boot has shown that it knows the other members.
+    pub(super) fn repeat_acceptances(&mut self, command: CommandId, order: &CommandOrder) {
+        for (member, _) in self.list_pending_members(get_group_id(command, order)) {
+            if self.state.is_accepted(&member) {
+                self.new_outcomes.push(self.create_outcome(member, OutcomeKind::Accepted, self.clock.get_time()));
+            }
+        }
+    }
+
+    /// Returns whether a selection waits for `command`, whose order has a group link.
+    pub(super) fn has_pending_selection(&self, command: CommandId, order: &CommandOrder) -> bool {
+        let linked = order.get_group_id().into_iter().flat_map(|id| self.state.records.list_linked_commands(id));
+        let mut bundles = linked.filter_map(|id| self.state.get_pending_bundle(&id));
+        bundles.any(|bundle| get_order(bundle).action == CommandAction::Select { choice: Some(command) })
+    }
+
     /// Lists the pending members that `order` follows in its group, and so can end.
     pub(super) fn list_earlier_members(&self, order: &CommandOrder) -> Vec<CommandOrder> {
         let members = order.get_group_id().into_iter().flat_map(|group_id| self.list_pending_members(group_id));

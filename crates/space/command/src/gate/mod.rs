@@ -32,7 +32,7 @@ use decision::Decision;
 use disk::{DiskStatus, UnmarkedRejoin};
 use orbital_protocol::*;
 use predecessor::GroundPasses;
-use state::{Category, Record, Stage, compute_runnable_time, get_creation_time, get_issue_time};
+use state::{Category, QueuePosition, Record, Stage, compute_runnable_time, get_creation_time, get_issue_time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -317,6 +317,7 @@ impl Gate {
         if self.check_authority(inputs, bundle) <= known_authority.unwrap_or(Authority::Insufficient)
             && !is_countersigned
         {
+            self.keep_queue_position(inputs, command, Some(QueuePosition::from_bundle(bundle)));
             return Err(GateError::NoAuthority);
         }
         let runnable_from = compute_runnable_time(bundle, is_recovery);
@@ -328,7 +329,9 @@ impl Gate {
             not_after: order.not_after,
             stage: Stage::Pending { bundle: bundle.clone(), accepted_at: known.and_then(Record::get_acceptance_time) },
             runnable_from: known.map_or(runnable_from, |known| known.runnable_from.min(runnable_from)),
+            queue_position: None,
         };
+        let known_position = known.and_then(Record::get_queue_position);
         // Pruning cannot be undone, so the satellite, its peers, an operator and a center must all have reached the time.
         let agreed_time = bounds.earliest.min(get_creation_time(bundle)).min(order.not_after);
         if needs_capacity
@@ -338,6 +341,7 @@ impl Gate {
             return Err(GateError::Full);
         }
         self.insert_record(command, record);
+        self.keep_queue_position(inputs, command, known_position);
         self.join_group(command, order);
         if is_countersigned {
             self.report_countersignature(command);
@@ -369,6 +373,7 @@ impl Gate {
                 not_after,
                 stage,
                 runnable_from: MissionTime::ZERO,
+                queue_position: None,
             },
         };
         self.insert_record(outcome.command, record);
@@ -407,6 +412,7 @@ impl Gate {
                     Decision::Hold if self.holds.get(&command) != Some(&Hold::Reported) => {
                         self.holds.insert(command, Hold::Reported);
                         self.report_outcome(command, OutcomeKind::Held);
+                        self.repeat_acceptances(command, get_order(&bundle));
                     }
                     Decision::Start(_) | Decision::Hold | Decision::Defer => {}
                     Decision::Wait if self.state.is_accepted(&command) => {}
@@ -555,6 +561,7 @@ impl Gate {
             record.runnable_from = self.get_runnable_time(command);
             self.record_member_change(command, &record);
         }
+        record.queue_position = record.get_pending_bundle().and(record.queue_position);
         if matches!(record.stage, Stage::Finished { .. }) {
             self.holds.remove(&command);
         }

@@ -1,6 +1,6 @@
 //! The gate's records, with the indexes that keep the cost of a change independent of their number.
 
-use super::state::{Category, GateLimits, Record, Stage, get_order};
+use super::state::{Category, GateLimits, QueuePosition, Record, Stage, get_order};
 use crate::EXPIRY_GRACE_MS;
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;
@@ -180,8 +180,8 @@ impl Indexes {
             Stage::Pending { bundle, accepted_at } => {
                 let order = get_order(bundle);
                 let is_sequence = record.category == Category::Sequence;
-                let due_time = order.execute_at.unwrap_or(bundle.leaf.time);
-                let key = (!order.action.is_control(), due_time, bundle.get_checkpoint().log, bundle.index, command);
+                let QueuePosition { time, log, index } = record.get_queue_position().expect("the record is pending");
+                let key = (!order.action.is_control(), order.execute_at.unwrap_or(time), log, index, command);
                 let queue =
                     if is_sequence && accepted_at.is_some() { &mut self.scheduled } else { &mut self.unscheduled };
                 set_membership(queue, key, is_present);

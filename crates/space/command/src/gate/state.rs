@@ -4,7 +4,7 @@ use super::admission::AdmissionPriority;
 use super::group::GroupState;
 use super::records::RecordStore;
 use crate::EXPIRY_GRACE_MS;
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserialize, BorshSerialize, io};
 use orbital_protocol::*;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -102,7 +102,7 @@ pub struct GateStateV1 {
 
 type RecordV1 = (NodeId, Category, Option<PrincipalId>, MissionTime, Stage);
 
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub(super) struct Record {
     pub center: NodeId,
     pub category: Category,
@@ -111,6 +111,48 @@ pub(super) struct Record {
     pub stage: Stage,
     /// No boot of this satellite can have run the command before this time.
     pub runnable_from: MissionTime,
+    /// That of an earlier copy of the pending command, in place of its bundle's. It needs format 5.
+    pub queue_position: Option<QueuePosition>,
+}
+
+/// When and where a copy of a command was logged.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(super) struct QueuePosition {
+    pub time: MissionTime,
+    pub log: LogId,
+    pub index: u64,
+}
+
+impl QueuePosition {
+    pub fn from_bundle(bundle: &CommandBundle) -> Self {
+        Self { time: bundle.leaf.time, log: bundle.get_checkpoint().log, index: bundle.index }
+    }
+}
+
+/// Precedes [`Record::queue_position`], which precedes the stage and its lower tag. A record without one has neither.
+const QUEUE_POSITION_TAG: u8 = 128;
+
+impl BorshSerialize for Record {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { center, category, operator, not_after, stage, runnable_from, queue_position } = self;
+        (center, category, operator, not_after).serialize(writer)?;
+        queue_position.iter().try_for_each(|position| (QUEUE_POSITION_TAG, position).serialize(writer))?;
+        (stage, runnable_from).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Record {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (center, category, operator, not_after, mut tag) = BorshDeserialize::deserialize_reader(reader)?;
+        let mut queue_position = None;
+        if tag == QUEUE_POSITION_TAG {
+            queue_position = Some(QueuePosition::deserialize_reader(reader)?);
+            tag = u8::deserialize_reader(reader)?;
+        }
+        let stage = borsh::de::EnumExt::deserialize_variant(reader, tag)?;
+        let runnable_from = MissionTime::deserialize_reader(reader)?;
+        Ok(Self { center, category, operator, not_after, stage, runnable_from, queue_position })
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -162,7 +204,7 @@ impl GateStateV1 {
                 Stage::Pending { bundle, .. } => compute_runnable_time(bundle, false),
                 Stage::Started | Stage::Finished { .. } | Stage::Group(_) => MissionTime::ZERO,
             };
-            (command, Record { center, category, operator, not_after, stage, runnable_from })
+            (command, Record { center, category, operator, not_after, stage, runnable_from, queue_position: None })
         };
         GateState {
             written_at: self.latest_time,
@@ -234,6 +276,11 @@ impl GateState {
 }
 
 impl Record {
+    /// Returns `None` unless the record is pending.
+    pub fn get_queue_position(&self) -> Option<QueuePosition> {
+        self.get_pending_bundle().map(|bundle| self.queue_position.unwrap_or(QueuePosition::from_bundle(bundle)))
+    }
+
     pub fn get_acceptance_time(&self) -> Option<MissionTime> {
         match self.stage {
             Stage::Pending { accepted_at, .. } => accepted_at,

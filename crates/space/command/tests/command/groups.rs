@@ -261,3 +261,20 @@ fn ignore_cancellation_of_burn_by_its_owner_who_is_limited_to_routine_commands()
     satellite.run_gate_until(from_hours(2));
     assert_eq!(satellite.executed, [command]);
 }
+
+#[test]
+fn report_confirmed_member_again_in_each_boot_that_holds_its_rival() {
+    let mut satellite = TestSatellite::new();
+    let original = create_timed_burn(1, from_hours(1), Some(from_hours(9).0));
+    let replacement = create_member(2, 5, &[&original], false);
+    satellite.counter = Some(1000);
+    satellite.restart_gate_at(from_hours(2));
+    satellite.open_ground_pass();
+    let commands = [&original, &replacement].map(|order| satellite.uplink_order(order));
+    let confirmation = replacement.create_confirmation([0; 16], satellite.boot, CommandClass::Hazardous);
+    satellite.uplink_signed_order(&confirmation, &BOTH_OPERATORS);
+    satellite.outcomes.clear();
+    satellite.restart_gate();
+    satellite.open_ground_pass();
+    assert_eq!(commands.map(|command| satellite.list_outcomes(command)), [[Held], [Accepted]]);
+}

@@ -232,3 +232,14 @@ fn keep_image_that_is_uploaded_again_without_its_order() {
     assert!((0u32..).any(|number| gateway.upload_blob(from_hours(4), THIRD_OPERATOR, &number.to_le_bytes()).is_err()));
     assert!(gateway.read_blob(image).is_some(), "the image of the unapproved load is evicted");
 }
+
+#[test]
+fn store_whole_image_in_its_first_record_while_a_satellite_can_fall_back() {
+    let ledger = Ledger::from_spec(&FleetSpec { format: FleetFormat::V3, ..FleetSpec::new(4, 2) });
+    let mut target = create_courier(&ledger, TARGET, ContactPlan::default());
+    let bytes = Vec::from_iter((0..2_500_000u32).map(|index| index as u8));
+    let image = target.upload_blob(START, OWNER, &bytes).unwrap();
+    let (_, record) = target.take_blob_changes().into_iter().find(|(name, _)| *name == image.digest).unwrap();
+    let (id, chunks): (BlobId, Vec<(Hash, Vec<u8>)>) = codec::decode(&codec::encode(&record.unwrap())).unwrap();
+    assert!(id == image && chunks.into_iter().rev().flat_map(|(_, chunk)| chunk).eq(bytes));
+}

@@ -36,6 +36,19 @@ fn meet_prerequisites_only_with_every_success() {
 }
 
 #[test]
+fn deliver_logged_success_of_a_satellite_that_has_retired_since() {
+    let mut ledger = Ledger::from_spec(&FleetSpec::new(7, 2).with_witness_votes());
+    let order = create_staged_order(1);
+    let bundle = ledger.finalize_order(&order);
+    ledger.apply_governance(GovernanceAction::RetireSatellite { id: CANARY });
+    let [mut gateway, mut target] = [GATEWAY, TARGET].map(|node| create_filled_courier(&ledger, node, &[&bundle]));
+    gateway.handle_timeout(START);
+    gateway.insert_requested_report(START, &sign_outcome(&ledger, CANARY, CANARY, Hash([0; 32])));
+    deliver_messages(&mut target, run_pass(&mut gateway, START, TARGET));
+    assert_eq!(target.evaluate_prerequisites(&order), Met);
+}
+
+#[test]
 fn let_no_success_overtake_a_lost_cancellation() {
     let mut ledger = Ledger::new();
     let order = create_staged_order(1);

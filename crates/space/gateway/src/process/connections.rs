@@ -30,13 +30,19 @@ pub struct Link {
     _alive: oneshot::Sender<()>,
 }
 
+static NEXT_LINK_ID: AtomicU64 = AtomicU64::new(0);
+
 impl Link {
+    /// Returns an identifier above that of every link so far.
+    pub fn get_next_id() -> u64 {
+        NEXT_LINK_ID.load(Ordering::Relaxed)
+    }
+
     /// The task that reads the connection holds the guard. The receiver completes when the link is dropped.
     fn new(network: &Network, writer: FrameWriter) -> (Self, LinkGuard<'_>, oneshot::Receiver<()>) {
-        static NEXT_ID: AtomicU64 = AtomicU64::new(0);
         let (alive, dropped) = oneshot::channel();
         let sender = FrameSender::spawn_writer(writer, MAX_QUEUED_BYTES);
-        let id = NEXT_ID.fetch_add(1, Ordering::Relaxed);
+        let id = NEXT_LINK_ID.fetch_add(1, Ordering::Relaxed);
         (Self { id, sender, _alive: alive }, LinkGuard { network, link_id: id }, dropped)
     }
 
@@ -97,12 +103,13 @@ pub async fn serve_validator(
     reader.set_max_frame_bytes(orbital_protocol::ToGateway::MAX_BYTES);
     let (link, _guard, dropped) = Link::new(network, writer);
     link.try_send_frame(Frame::encode_message(&network.addresses.borrow().create_announcement()));
+    let link_id = link.id;
     network.send_input(Input::ValidatorConnected { log, validator, link });
     let read_messages = budget.run_metered(async {
         loop {
             let message = reader.read_message().await?;
             let permit = budget.acquire_permit().await;
-            network.send_input(Input::ValidatorMessage { log, validator, message, permit });
+            network.send_input(Input::ValidatorMessage { log, validator, link_id, message, permit });
         }
     });
     tokio::select! {

@@ -26,8 +26,11 @@ use orbital_storage::Directory;
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use tokio::sync::{oneshot, watch};
+
+/// A longer interval between two checks is a pause. An idle gateway checks once per second of wall time.
+const MIN_PAUSE_WALL_TIME: Duration = Duration::from_secs(5);
 
 /// What the modem thread and the network tasks report to the node's thread.
 enum Input {
@@ -55,6 +58,7 @@ enum Input {
     ValidatorMessage {
         log: LogId,
         validator: ValidatorId,
+        link_id: u64,
         message: ToGateway,
         permit: ProcessingPermit,
     },
@@ -107,6 +111,9 @@ pub struct GatewayProcess<Node> {
     addresses: watch::Sender<PeerAddresses>,
     ledger_writer: LedgerWriter,
     uptime: UptimeClock,
+    last_check_uptime_ms: u64,
+    /// The links with lower identifiers are from before the end of the last pause.
+    first_link_id: u64,
     _runtime: tokio::runtime::Runtime,
 }
 
@@ -146,6 +153,8 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
         tracing::info!(center = %config.center, "started");
         Ok(Self {
             uptime: UptimeClock::start(host.clock),
+            last_check_uptime_ms: 0,
+            first_link_id: 0,
             host,
             node,
             head,
@@ -164,11 +173,16 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
     /// Applies the node's effects, then waits for input or its next deadline. After an error the process must end.
     pub fn run_iteration(&mut self) -> anyhow::Result<()> {
         self.node.get_radio_mut().handle_uptime(self.host.clock.get_time(), self.uptime.get_uptime_ms());
+        self.recover_from_pause();
         let poll_start = Instant::now();
-        let GatewayEffects { writes, transmits, wan_messages, validator_messages, log_requests, events } =
+        let GatewayEffects { writes, mut transmits, wan_messages, validator_messages, log_requests, events } =
             self.node.poll_effects(self.host.clock.get_time());
         let poll_cost = poll_start.elapsed();
-        self.host.commit_effects(writes, transmits, &events)?;
+        self.host.commit_writes(writes)?;
+        if self.recover_from_pause() {
+            transmits.clear();
+        }
+        self.host.commit_effects(Vec::new(), transmits, &events)?;
         let dispatch_start = Instant::now();
         if events.iter().any(|event| matches!(event, NodeEvent::Head { .. })) {
             self.head.send_replace(self.node.get_snapshot());
@@ -185,6 +199,22 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
             self.handle_input(self.host.clock.get_time(), input);
         }
         Ok(())
+    }
+
+    /// Returns whether the thread has paused since the last call. The validators then redial, and each new connection repeats
+    /// and confirms the cancellations.
+    fn recover_from_pause(&mut self) -> bool {
+        let uptime_ms = self.uptime.get_uptime_ms();
+        let interval_ms = uptime_ms.saturating_sub(std::mem::replace(&mut self.last_check_uptime_ms, uptime_ms));
+        let wall_time = self.host.clock.convert_to_wall_duration(Duration::from_millis(interval_ms));
+        if wall_time <= MIN_PAUSE_WALL_TIME {
+            return false;
+        }
+        tracing::warn!(?wall_time, "the gateway has paused, and reads the cancellations before it sends commands");
+        self.first_link_id = Link::get_next_id();
+        self.validators.clear();
+        self.node.handle_pause(self.host.clock.get_time());
+        true
     }
 
     fn set_addresses(&mut self, config: &GatewayConfig) {
@@ -207,6 +237,7 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
             }
             Input::WanMessage { .. } => {}
             Input::LinkClosed { link_id } => self.close_link(link_id),
+            Input::ValidatorConnected { link, .. } if link.id < self.first_link_id => {}
             Input::ValidatorConnected { log, validator, link } => {
                 let mut messages = self.node.list_validator_messages(log.center);
                 shorten_first_head(&mut messages, &self.node.get_snapshot());
@@ -215,7 +246,9 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
                     self.validators.insert((log, validator), link);
                 }
             }
-            Input::ValidatorMessage { log, validator, message, permit } => {
+            Input::ValidatorMessage { link_id, message: ToGateway::CancellationsRepeated, .. }
+                if link_id < self.first_link_id => {}
+            Input::ValidatorMessage { log, validator, message, permit, .. } => {
                 self.run_metered(permit, |node| node.handle_validator_message(now, log, validator, message));
             }
             Input::ClientRequest { principal, request, reply } => {

@@ -208,6 +208,11 @@ fn check_group_decisions_in_every_order() {
 }
 
 #[test]
+fn check_group_decisions_in_a_full_gate() {
+    check_model(Some(0), &[&[ShrinkLimits], ACCEPTED_BURN].concat(), DECISION_EVENTS, 6);
+}
+
+#[test]
 fn check_group_after_power_loss() {
     check_model(Some(0), IMMINENT_BURN, GROUP_POWER_EVENTS, 5);
 }

@@ -5,7 +5,9 @@ use super::groups::MEMBERS;
 use super::properties::{History, Verdict};
 use crate::{ledger::*, satellite::*};
 use orbital_command::courier::{Briefing, CommandList, Tag};
-use orbital_command::{ExecutionRequest, ExecutionResult, Gate, GateConfig, GateInputs, GateState, GateWrite};
+use orbital_command::{
+    ExecutionRequest, ExecutionResult, Gate, GateConfig, GateInputs, GateLimits, GateState, GateWrite,
+};
 use orbital_protocol::{
     BlockId, BootId, CommandBundle, CommandClass, CommandId, CommandOrder, GovernanceAction, GroupLink, GroupMember,
     MissionTime, NodeId, PrincipalId, RootState, RootVerifier,
@@ -46,6 +48,8 @@ pub enum Event {
     SetClock(i64),
     PowerOff,
     Restart,
+    /// Restarts with limits under which one waiting command fills its operator's share. It counts as no fault.
+    ShrinkLimits,
     CopyDisk,
     /// Swaps the disk and its copy, and restarts.
     RestartFromCopy,
@@ -169,8 +173,8 @@ impl Fixture {
     }
 }
 
-fn create_config(boot_number: u8) -> GateConfig {
-    GateConfig { satellite: TARGET, boot: BootId([boot_number; 16]), clock_speed: 1.0, limits: Default::default() }
+fn create_config(boot_number: u8, limits: GateLimits) -> GateConfig {
+    GateConfig { satellite: TARGET, boot: BootId([boot_number; 16]), clock_speed: 1.0, limits }
 }
 
 fn create_order(name: Order) -> CommandOrder {
@@ -206,6 +210,7 @@ pub struct World {
     first_write: Option<GateWrite>,
     boot_number: u8,
     boot_time: MissionTime,
+    limits: GateLimits,
     /// What the courier holds. A restart loses it.
     inbox: BTreeSet<BundleName>,
     /// As in a satellite, a change of the inbox or of the root makes a poll due.
@@ -222,7 +227,8 @@ pub struct World {
 impl World {
     pub fn new(counter: Option<u64>) -> Self {
         let disk = GateState::create_provisioned(counter);
-        let (gate, first_write) = Gate::new(MissionTime::ZERO, create_config(0), disk.clone(), counter);
+        let (gate, first_write) =
+            Gate::new(MissionTime::ZERO, create_config(0, GateLimits::default()), disk.clone(), counter);
         Self {
             now: MissionTime::ZERO,
             clock_offset_ms: 0,
@@ -230,6 +236,7 @@ impl World {
             first_write: Some(first_write),
             boot_number: 0,
             boot_time: MissionTime::ZERO,
+            limits: GateLimits::default(),
             inbox: BTreeSet::new(),
             has_new_input: false,
             has_live_peer: false,
@@ -288,6 +295,11 @@ impl World {
             Event::SetClock(offset_ms) => self.clock_offset_ms = offset_ms,
             Event::PowerOff => self.cut_power(),
             Event::Restart => self.restart_gate(self.counter.is_none()),
+            Event::ShrinkLimits => {
+                self.limits.max_pending_count = 2;
+                self.restart_gate(false);
+                self.history.group.has_fault = false;
+            }
             Event::CopyDisk => self.disk_copy = self.disk.clone(),
             Event::RestartFromCopy => {
                 std::mem::swap(&mut self.disk, &mut self.disk_copy);
@@ -356,7 +368,7 @@ impl World {
         self.cut_power();
         self.boot_number += 1;
         self.boot_time = self.now;
-        let config = create_config(self.boot_number);
+        let config = create_config(self.boot_number, self.limits);
         let (gate, first_write) =
             Gate::new(self.read_clock(self.clock_offset_ms), config, self.disk.clone(), self.counter);
         self.gate = Some(gate);
