@@ -397,6 +397,28 @@ fn repair_flipped_bits_and_run_nothing_from_corrupt_disk() {
 }
 
 #[test]
+fn start_on_time_after_a_wait_for_the_start_of_the_mission() {
+    let mut fixture = Fixture { counter: Some(Arc::default()), ..Fixture::new(0) };
+    fixture.reset_satellite(0);
+    let config = fixture.read_config();
+    let setup = orbital_relay::driver::read_setup(SATELLITE, &config.node, &config.plan).unwrap();
+    let (_, records) = RecordDirectory::open(fixture.open_directory().unwrap()).unwrap();
+    let mut node = SatelliteNode::new(MissionTime::ZERO, NodeSetup { counter: Some(0), ..setup }, records);
+    let (wait_ms, execute_at) = (605_000, MissionTime(905_000));
+    let bundle = fixture.log_order(CommandOrder { execute_at: Some(execute_at), ..fixture.order.clone() });
+    let start_time = (0..200).map(|step| step * 10_000u64).find_map(|uptime_ms| {
+        let now = MissionTime(uptime_ms.saturating_sub(wait_ms));
+        if now == MissionTime(5_000) {
+            let message = PassMessage::Courier(CourierMessage::from_bundles([&bundle]).unwrap());
+            node.get_relay_mut().handle_message(now, GATEWAY, message, false);
+        }
+        node.handle_uptime(uptime_ms);
+        node.poll_effects(now).request.map(|_| now)
+    });
+    assert_eq!(start_time, Some(execute_at));
+}
+
+#[test]
 fn refuse_to_start_from_a_fast_lock_and_change_no_record() {
     let fixture = Fixture::new(0);
     let mut config = fixture.read_config();

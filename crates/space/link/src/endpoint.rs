@@ -33,8 +33,8 @@ pub enum Event {
     ///
     /// If `is_fresh`, the peer transmitted it after it heard this node in this pass, so it is not a replay. Without
     /// a return path that cannot be shown, and the message may be a recording from before a restart of either node.
-    /// A fresh message has waited in queues, stalls and retransmissions for at most `max_delay_ms`, the age of the
-    /// stream that its frame acknowledges.
+    /// A fresh message has waited in queues, stalls and retransmissions for at most `max_delay_ms`, the time since
+    /// this node first answered the peer's stream.
     Message { peer: NodeId, bytes: Vec<u8>, is_fresh: bool, max_delay_ms: u64 },
 }
 

@@ -54,8 +54,8 @@ struct Transmitter {
     first_timeout_time: MissionTime,
     /// When the last frame that needs an answer left.
     probe_timer_start: Option<MissionTime>,
-    /// When the first frame of this stream was created.
-    start_time: Option<MissionTime>,
+    /// When this stream first acknowledged the peer's current one. The peer's two-way session opens after that.
+    first_answer_time: Option<MissionTime>,
 }
 
 pub(crate) struct PeerLink {
@@ -84,7 +84,7 @@ impl Transmitter {
             timeout_count: 0,
             first_timeout_time: MissionTime::ZERO,
             probe_timer_start: None,
-            start_time: None,
+            first_answer_time: None,
         }
     }
 
@@ -181,6 +181,7 @@ impl PeerLink {
         if previous_stream != Some(header.stream) {
             self.flush_receiver(events);
             self.receiver = None;
+            self.transmitter.iter_mut().for_each(|transmitter| transmitter.first_answer_time = None);
         }
         self.update_session(now, &header, previous_stream, events);
 
@@ -193,7 +194,7 @@ impl PeerLink {
                 header.requests_acknowledgement || (has_counter_gap && receiver.has_missing_segments());
         }
         let is_fresh = is_fresh && self.get_mode() == Some(Mode::TwoWay);
-        let start_time = self.transmitter.as_ref().and_then(|transmitter| transmitter.start_time);
+        let start_time = self.transmitter.as_ref().and_then(|transmitter| transmitter.first_answer_time);
         let max_delay_ms = start_time.map_or(0, |start_time| now.get_ms_since(start_time));
         events.extend(messages.into_iter().map(|bytes| Event::Message {
             peer: self.id,
@@ -283,7 +284,7 @@ impl PeerLink {
         let sender_key = is_announcement_due.then_some(own_key);
         let datagram = outbound.encrypt_frame(frame_numbers, sender_key, &header, payload);
 
-        transmitter.start_time.get_or_insert(now);
+        transmitter.first_answer_time.get_or_insert(now);
         let send_time = transmitter.pacer.record_frame(now, datagram.len());
         if header.requests_acknowledgement {
             transmitter.sender.record_request(send_time);

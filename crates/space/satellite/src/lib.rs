@@ -9,6 +9,7 @@ mod counter;
 mod execution_log;
 mod installation;
 pub mod migration;
+mod mission_wait;
 mod next_key;
 mod node;
 mod process;

@@ -1,5 +1,6 @@
 //! The satellite as a state machine.
 
+use crate::mission_wait::MissionWait;
 use crate::reporter::{Reporter, is_rejoining};
 use crate::vote_record::VoteRecordWriter;
 use orbital_command::courier::{self, Source};
@@ -85,6 +86,7 @@ pub struct SatelliteNode {
     /// The clock's reading at the start.
     start_time: MissionTime,
     uptime_ms: Option<u64>,
+    mission_wait: MissionWait,
     unreadable_records: Vec<UnreadableRecord>,
 }
 
@@ -136,6 +138,7 @@ impl SatelliteNode {
             has_refused_bundle: false,
             start_time: now,
             uptime_ms: None,
+            mission_wait: MissionWait::new(now),
             unreadable_records: records.into_unreadable_records(),
         }
     }
@@ -149,11 +152,13 @@ impl SatelliteNode {
     }
 
     fn update_gate_clock(&mut self, now: MissionTime) {
-        self.gate.handle_time(now, self.uptime_ms.unwrap_or(now.get_ms_since(self.start_time)));
+        let uptime_ms = self.uptime_ms.unwrap_or(now.get_ms_since(self.start_time));
+        self.gate.handle_time(now, self.mission_wait.convert_uptime(now, uptime_ms));
         for (peer, received) in self.relay.get_briefings_mut().take_received() {
             let ReceivedBriefing { briefing, is_fresh, max_delay_ms } = received;
             // A retired satellite keeps its links, but its key may have leaked.
             if self.relay.get_root_state().registry.get_node_keys(peer).is_some() {
+                self.mission_wait.record_peer_time(briefing.time);
                 self.gate.handle_briefing(peer, briefing, is_fresh, max_delay_ms);
             }
         }

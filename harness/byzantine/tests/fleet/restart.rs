@@ -236,6 +236,27 @@ fn execute_on_time_after_a_stall_has_delayed_the_only_briefing() {
     }
 }
 
+#[test]
+fn dispute_a_clock_that_is_ahead_although_the_uplink_starts_after_the_downlink() {
+    let mut contacts = create_plan(12, |_| true).get_contacts().to_vec();
+    contacts.retain(|contact| {
+        let nodes = [contact.sender, contact.receiver];
+        !nodes.contains(&TARGET) || nodes.contains(&CENTERS[1])
+    });
+    let uplinks = contacts.iter_mut().filter(|contact| contact.receiver == TARGET);
+    uplinks.for_each(|contact| contact.start = contact.start.add_ms(12_000));
+    let mut fleet = VirtualFleet::start_with(orbital_contact_plan::ContactPlan::new(contacts), |_| {});
+    let order = create_timed_burn(&mut fleet, BETWEEN_PASSES_MS, None);
+    let burn = submit_until_accepted(&mut fleet, &order);
+    run_to_time(&mut fleet, BETWEEN_PASSES_MS - 10 * MINUTE_MS);
+    fleet.stop_node(TARGET);
+    fleet.set_clock_offset(TARGET, 15_000);
+    fleet.start_node(TARGET);
+    run_to_time(&mut fleet, BETWEEN_PASSES_MS - 1_000);
+    assert_eq!(fleet.count_executions(burn), 0);
+    fleet.wait_for_outcome(TARGET, burn, Executed);
+}
+
 /// The votes of these burns exceed the budget of one pass.
 #[test]
 fn keep_voting_while_clocks_are_before_mission_start() {
