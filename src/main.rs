@@ -26,6 +26,9 @@ mod commands;
 use clap::Parser;
 use std::process::ExitCode;
 
+/// `EX_NOPERM` of sysexits.h. The systemd unit does not restart a program after it.
+const REJECTED_PIN_EXIT_CODE: u8 = 77;
+
 /// A validator frees most memory on another thread than the one that allocated it (`journal/ground-latency.md`).
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -45,7 +48,7 @@ fn main() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
-            ExitCode::FAILURE
+            if orbital_signer::has_rejected_pin() { REJECTED_PIN_EXIT_CODE.into() } else { ExitCode::FAILURE }
         }
     }
 }

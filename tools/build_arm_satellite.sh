@@ -6,6 +6,6 @@ cd "$(dirname "$0")/.."
 
 target=aarch64-unknown-linux-gnu
 export CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_LINKER=aarch64-linux-gnu-gcc
-export CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_RUSTFLAGS="-C target-feature=+crt-static -C strip=symbols"
-cargo build --quiet --locked --release --package orbital-satellite --target $target --target-dir target/arm "$@"
-echo "$PWD/target/arm/$target/release/orbital-satellite"
+export CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_RUSTFLAGS="-C target-feature=+crt-static"
+cargo build --quiet --locked --profile satellite --package orbital-satellite --target $target --target-dir target/arm "$@"
+echo "$PWD/target/arm/$target/satellite/orbital-satellite"

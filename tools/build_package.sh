@@ -1,13 +1,13 @@
 #!/usr/bin/env bash
 # Builds the Debian package, and prints its path. It needs dpkg-dev.
-# Usage: tools/build_package.sh [BINARY [OUTPUT_DIRECTORY]]; by default it builds the release binary, and writes to target/.
+# Usage: tools/build_package.sh [BINARY [OUTPUT_DIRECTORY]]; by default it builds the release binary without the test tools, and writes to target/.
 set -euo pipefail
 umask 022
 repository=$(realpath "$(dirname "$0")/..")
 if [ $# = 0 ]; then
-  cargo build --quiet --locked --release --manifest-path "$repository/Cargo.toml" --target-dir "$repository/target" --bin orbital
+  cargo build --quiet --locked --release --no-default-features --manifest-path "$repository/Cargo.toml" --target-dir "$repository/target/deployment" --bin orbital
 fi
-binary=$(realpath "${1:-$repository/target/release/orbital}")
+binary=$(realpath "${1:-$repository/target/deployment/release/orbital}")
 output_directory=$(realpath "${2:-$repository/target}")
 version=$("$binary" --version | cut -d ' ' -f 2)
 # Releases share a version number, so the commit's time orders the packages.
@@ -63,8 +63,8 @@ Section: net
 Priority: optional
 Description: two-tier tamper-evident ledger for a satellite fleet
  Ground centers confirm commands, telemetry digests and operator actions, and the
- satellites finalize them. This package has every node role, the command line
- and the demo.
+ satellites finalize them. This package has every node role and the command
+ line.
 CONTROL
 path=$output_directory/orbital_${version}_$architecture.deb
 dpkg-deb --root-owner-group --build . "$path" >&2

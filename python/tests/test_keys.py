@@ -3,6 +3,7 @@
 import json
 import shutil
 import subprocess
+import sys
 import tempfile
 from pathlib import Path
 
@@ -107,6 +108,26 @@ def test_repeat_approval_after_agent_is_unlocked(fleet):
         assert operator.get_command(command_id).stage == "awaiting-approval"
         approver.approve_command(command_id)
         assert operator.get_command(command_id).stage != "awaiting-approval"
+
+
+def test_send_wrong_pin_once_and_prevent_restart(fleet, tmp_path):
+    path = tmp_path / "key"
+    path.touch(0o600)
+    path.write_text(f"{format_uri('operator-1')}&pin-value=000001")
+    result = subprocess.run([BINARY, "key", "show", path], capture_output=True, check=False)
+    unit = (Path(__file__).parents[2] / "deploy/orbital-ROLE@.service").read_text()
+    assert f"\nRestartPreventExitStatus={result.returncode}\n" in unit
+    # This process may be logged in already, in which case a token checks no PIN.
+    script = f"""
+from orbital_ledger import SecretKey, SigningError
+for _ in range(2):
+    try:
+        SecretKey.read_file({str(path)!r})
+    except SigningError as error:
+        print(error)
+"""
+    first, second = subprocess.check_output([sys.executable, "-c", script], text=True).splitlines()
+    assert "the PIN is wrong" in first and "has rejected its PIN" in second
 
 
 def test_name_cause_of_unusable_token(fleet, monkeypatch, tmp_path):

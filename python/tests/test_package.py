@@ -118,7 +118,9 @@ def test_run_fleet_whose_keys_never_leave_their_hosts(root, tmp_path):
     assert "planner-1, whose key is on another host" in get_error(f"{install} second --planner 1")
     assert "orbital-validator@1001-4" in run_orbital(f"{install} second --planner 2")
     assert "Profile of carol" in run_orbital(f"{install} people")
+    (tmp_path / "space/satellite-3/data/lost+found").mkdir(parents=True)
     run_orbital(f"{install} space")
+    assert list((tmp_path / "space/satellite-3/data").glob("votes*"))
 
     # A repeated installation keeps local settings, and never provisions a satellite again.
     assert list((tmp_path / "space/satellite-2/data").iterdir())

@@ -1,6 +1,6 @@
 //! Endorsed checkpoints on real processes: an absent endorser, the switch of the mode, and the migration of a96668e5.
 
-use super::data::{CURRENT_BINARY, ReleasedData, get_released_binary};
+use super::data::{CURRENT_BINARY, get_released_binary};
 use super::upgrade::{CENTERS, Fleet, TIMEOUT, write_plan};
 use orbital_client::Client;
 use orbital_cluster::{ChildProcess, Cluster, wait_until};
@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::SeqCst;
 
 fn start_fleet(binary: &str) -> (Fleet, BTreeMap<String, ChildProcess>) {
-    let fleet = Fleet { data: ReleasedData::create_empty(), has_current_clients: (binary == CURRENT_BINARY).into() };
+    let fleet = Fleet::new(binary.to_owned());
     write_plan(&fleet.data);
     fleet.run_client(
         "cluster init --satellite-count 4 --center-count 2 --finality witness --plan plan.ionrc --speed 240",

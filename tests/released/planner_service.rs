@@ -38,7 +38,7 @@ fn has_stored_heartbeat(data: &ReleasedData, satellite: u16) -> bool {
 #[test]
 #[ignore = "needs ORBITAL_RELEASED_BINARY"]
 fn apply_outage_beside_released_center_and_satellites() {
-    let fleet = Fleet { data: ReleasedData::create_empty(), has_current_clients: false.into() };
+    let fleet = Fleet::new(get_released_binary());
     let data = &fleet.data;
     let planned_slots = (0..1_500).map(|slot| (slot, 1001 + slot / 4 % 2));
     let added_slots = [(1_200, 1002)];

@@ -1,4 +1,4 @@
-//! A fleet of release a96668e5 follows `docs/upgrade.md` under load, while its satellites execute burns.
+//! A fleet of release a96668e5 or 9ba1fb51 follows `docs/upgrade.md` under load, while its satellites execute burns.
 
 use super::data::{CURRENT_BINARY, ReleasedData, get_released_binary};
 use orbital_cluster::{ChildProcess, wait_until};
@@ -17,13 +17,18 @@ const DRAFT: &str = "governance draft format.json enable-format --timeout 120s";
 
 pub struct Fleet {
     pub data: ReleasedData,
+    released_binary: String,
     pub has_current_clients: AtomicBool,
 }
 
 impl Fleet {
+    pub fn new(released_binary: String) -> Self {
+        Self { data: ReleasedData::create_empty(), released_binary, has_current_clients: AtomicBool::new(false) }
+    }
+
     pub fn run_client(&self, arguments: &str) -> String {
-        let binary = if self.has_current_clients.load(SeqCst) { CURRENT_BINARY.into() } else { get_released_binary() };
-        self.data.try_binary(&binary, arguments).unwrap_or_else(|error| panic!("{error}"))
+        let binary = if self.has_current_clients.load(SeqCst) { CURRENT_BINARY } else { &self.released_binary };
+        self.data.try_binary(binary, arguments).unwrap_or_else(|error| panic!("{error}"))
     }
 
     pub fn run_json(&self, arguments: &str) -> Value {
@@ -107,7 +112,7 @@ impl Fleet {
     }
 
     /// Returns every command that must have run.
-    fn upgrade_nodes(&self, nodes: &mut BTreeMap<String, ChildProcess>) -> Vec<String> {
+    fn upgrade_nodes(&self, nodes: &mut BTreeMap<String, ChildProcess>, released_version: u8) -> Vec<String> {
         // These burns stay on board until their predecessors are approved, after the last step.
         let predecessors = SATELLITES.map(|satellite| self.issue_command(satellite, BURN));
         let approve_successor = |(satellite, id)| self.approve_command(satellite, &format!("{BURN} --after {id}"));
@@ -120,18 +125,25 @@ impl Fleet {
             self.execute_and_cancel_burns(&mut executed);
         }
         self.has_current_clients.store(true, SeqCst);
+        let flight_image =
+            std::env::var("ORBITAL_ARM_SATELLITE").expect("ORBITAL_ARM_SATELLITE names the satellite image");
+        let mut flight_image = Some(std::fs::read(flight_image).unwrap());
         // Satellite 1 falls back once.
         for (satellite, is_current) in [(1, true), (2, true), (3, true), (1, false), (4, true), (1, true)] {
             let error = self.data.try_orbital(DRAFT).unwrap_err();
             assert!(error.contains("needs software version 6"), "{error}");
-            let (binary, version) =
-                if is_current { (CURRENT_BINARY.into(), SOFTWARE_VERSION) } else { (get_released_binary(), 4) };
-            // The test's restart stands for the flight software's, since no pass carries a development build.
-            std::fs::write(self.data.get_path("image.bin"), binary.repeat(100)).unwrap();
+            let (binary, version) = if is_current {
+                (CURRENT_BINARY, SOFTWARE_VERSION)
+            } else {
+                (&*self.released_binary, released_version)
+            };
+            // Only the first load is the real image, which takes many passes. The restart stands for the flight software's.
+            let image = flight_image.take().unwrap_or_else(|| binary.repeat(100).into());
+            std::fs::write(self.data.get_path("image.bin"), image).unwrap();
             let load = self.approve_command(satellite, "--image image.bin");
             self.wait_for_stage(&load, "executed");
             executed.push(load);
-            self.restart_nodes(nodes, &format!("satellite-{satellite}"), &binary);
+            self.restart_nodes(nodes, &format!("satellite-{satellite}"), binary);
             self.wait_for_version(satellite, version);
             self.execute_and_cancel_burns(&mut executed);
         }
@@ -158,9 +170,20 @@ pub fn write_plan(data: &ReleasedData) {
 }
 
 #[test]
-#[ignore = "needs ORBITAL_RELEASED_BINARY"]
-fn upgrade_flying_fleet_to_newest_format() {
-    let fleet = Fleet { data: ReleasedData::create_empty(), has_current_clients: AtomicBool::new(false) };
+#[ignore = "needs ORBITAL_RELEASED_BINARY and ORBITAL_ARM_SATELLITE"]
+fn upgrade_flying_fleet_from_format_3() {
+    upgrade_flying_fleet(get_released_binary(), 4);
+}
+
+#[test]
+#[ignore = "needs ORBITAL_FORMAT_4_BINARY and ORBITAL_ARM_SATELLITE"]
+fn upgrade_flying_fleet_from_format_4() {
+    let path = std::env::var("ORBITAL_FORMAT_4_BINARY").expect("ORBITAL_FORMAT_4_BINARY names the binary of 9ba1fb51");
+    upgrade_flying_fleet(std::path::absolute(path).unwrap().to_str().unwrap().to_owned(), 5);
+}
+
+fn upgrade_flying_fleet(released_binary: String, released_version: u8) {
+    let fleet = Fleet::new(released_binary);
     write_plan(&fleet.data);
     let packets = (0..4_000_u16).flat_map(|count| create_telecommand_packet(5, &count.to_be_bytes()).unwrap());
     std::fs::write(fleet.data.get_path("capture.bin"), Vec::from_iter(packets)).unwrap();
@@ -168,11 +191,11 @@ fn upgrade_flying_fleet_to_newest_format() {
         "cluster init --satellite-count 4 --center-count 2 --submitter-count 1 --plan plan.ionrc --speed 480",
     );
     let mut nodes = BTreeMap::new();
-    fleet.restart_nodes(&mut nodes, "", &get_released_binary());
+    fleet.restart_nodes(&mut nodes, "", &fleet.released_binary);
 
     let mut receipts = Vec::new();
     let burns = std::thread::scope(|scope| {
-        let upgrade = scope.spawn(|| fleet.upgrade_nodes(&mut nodes));
+        let upgrade = scope.spawn(|| fleet.upgrade_nodes(&mut nodes, released_version));
         for center in CENTERS.into_iter().cycle().take_while(|_| !upgrade.is_finished()) {
             let arguments =
                 format!("submit telemetry --satellite 1 --capture capture.bin --as submitter-1 --center {center}");

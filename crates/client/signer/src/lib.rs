@@ -20,6 +20,7 @@ mod ssh_agent;
 pub use key_file::{KeyFile, generate_encrypted_key, generate_token_key, read_public_key, set_passphrase};
 pub use openssh::format_openssh_key;
 pub use passphrase::{PASSPHRASE_FILE_VARIABLE, Passphrase, PassphraseSource, read_passphrase_file};
+pub use pkcs11::has_rejected_pin;
 
 use orbital_config::ConfigError;
 use orbital_net::{Endpoint, GroundSigner, MessageSigner};

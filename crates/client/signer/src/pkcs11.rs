@@ -22,6 +22,14 @@ const ED25519_PARAMETERS: [u8; 5] = [0x06, 0x03, 0x2b, 0x65, 0x70];
 /// A module has one state per process, and stays loaded while any key may use it.
 static MODULES: Mutex<BTreeMap<PathBuf, Pkcs11>> = Mutex::new(BTreeMap::new());
 
+/// Each PIN that a token has rejected, with the token's label and serial number. A key that is opened again must not repeat it.
+static REJECTED_PINS: Mutex<Vec<([String; 2], Passphrase)>> = Mutex::new(Vec::new());
+
+/// Returns whether a token has rejected a PIN of this process. A restart would send it again.
+pub fn has_rejected_pin() -> bool {
+    !REJECTED_PINS.lock().is_empty()
+}
+
 pub(crate) struct TokenKey {
     public_key: Ed25519PublicKey,
     state: Mutex<(Token, Option<OpenKey>)>,
@@ -29,7 +37,7 @@ pub(crate) struct TokenKey {
 
 struct Token {
     uri: Pkcs11Uri,
-    /// Kept to log in after the token has been removed. The token's first rejection discards it.
+    /// Kept to log in after the token has been removed.
     pin: Option<Passphrase>,
 }
 
@@ -110,7 +118,7 @@ impl Token {
         match source {
             _ if !info.login_required() => {}
             _ if info.protected_authentication_path() => session.login(UserType::User, None).or_else(ignore_login)?,
-            None => self.log_in(&session)?,
+            None => self.log_in(&session, &info)?,
             Some(source) => {
                 let file_pin = self.uri.pin_path.as_deref().map(read_passphrase_file).transpose()?;
                 let uri_source = self.uri.pin.take().or(file_pin).map(PassphraseSource::Given);
@@ -118,7 +126,7 @@ impl Token {
                     &format!("PIN of token `{}`", info.label()),
                     |pin| {
                         self.pin = Some(pin.clone());
-                        self.log_in(&session)
+                        self.log_in(&session, &info)
                     },
                 )?
             }
@@ -126,13 +134,17 @@ impl Token {
         Ok(session)
     }
 
-    fn log_in(&mut self, session: &Session) -> Result<(), SigningError> {
-        let create_error =
-            || SigningError("the token has rejected its PIN; open the key again with the right one".into());
-        let pin = AuthPin::from(self.pin.as_ref().ok_or_else(create_error)?.as_str());
-        let result = session.login(UserType::User, Some(&pin));
-        if matches!(result, Err(Error::Pkcs11(RvError::PinIncorrect, _))) {
-            self.pin = None;
+    fn log_in(&self, session: &Session, info: &TokenInfo) -> Result<(), SigningError> {
+        let pin =
+            self.pin.clone().ok_or_else(|| SigningError("the token now needs a PIN; open the key again".into()))?;
+        let attempt = ([info.label(), info.serial_number()].map(str::to_owned), pin);
+        let mut rejected_pins = REJECTED_PINS.lock();
+        if rejected_pins.contains(&attempt) {
+            return Err(SigningError("the token has rejected its PIN; open the key again with the right one".into()));
+        }
+        let result = session.login(UserType::User, Some(&AuthPin::from(attempt.1.as_str())));
+        if matches!(result, Err(Error::Pkcs11(RvError::PinIncorrect | RvError::PinLenRange, _))) {
+            rejected_pins.push(attempt);
         }
         result.or_else(ignore_login)
     }

@@ -17,6 +17,7 @@ const CLIENT_DIRECTORY: &str = "clients";
 const PUBLIC_KEY_DIRECTORY: &str = "public-keys";
 /// Beside a satellite's key until its provisioned data is installed. A key that is restored from a backup lacks it.
 const UNUSED_KEY_MARKER: &str = "unused-key";
+const STAGING_DIRECTORY: &str = "installing";
 
 pub struct Host(PathBuf);
 
@@ -243,18 +244,30 @@ impl Host {
     fn install_data(&self, fleet: &Cluster, id: ProcessId) -> Result<(), ClusterError> {
         let directory = self.0.join(id.to_string());
         let (data_path, marker_path) = (directory.join(DATA_DIRECTORY), directory.join(UNUSED_KEY_MARKER));
-        if marker_path.exists() {
-            let staging_path = data_path.with_added_extension("new");
-            copy_directory(&fleet.get_data_directory(id), &staging_path)?;
-            // After a crash between the next two steps, the satellite rejoins as after a lost disk, which is safe.
-            fs::remove_file(&marker_path).map_err(ClusterError::from_io("remove", &marker_path))?;
-            if staging_path.exists() && list_names(&data_path)?.is_empty() {
-                fs::rename(&staging_path, &data_path).map_err(ClusterError::from_io("create", &data_path))?;
-            }
-            fs::File::open(&directory)
-                .and_then(|file| file.sync_all())
-                .map_err(ClusterError::from_io("sync", &directory))?;
+        fs::create_dir_all(&data_path).map_err(ClusterError::from_io("create", &data_path))?;
+        if !marker_path.exists() {
+            return Ok(());
         }
-        fs::create_dir_all(&data_path).map_err(ClusterError::from_io("create", &data_path))
+        // The data directory may be a mount point, which no rename replaces or crosses.
+        let staging_path = data_path.join(STAGING_DIRECTORY);
+        if staging_path.exists() {
+            fs::remove_dir_all(&staging_path).map_err(ClusterError::from_io("remove", &staging_path))?;
+        }
+        if !orbital_satellite::is_provisioned(&data_path).map_err(ClusterError::from_io("read", &data_path))? {
+            copy_directory(&fleet.get_data_directory(id), &staging_path)?;
+        }
+        // After a crash between the next two steps, the satellite rejoins as after a lost disk, which is safe.
+        fs::remove_file(&marker_path).map_err(ClusterError::from_io("remove", &marker_path))?;
+        sync_directory(&directory)?;
+        for name in list_names(&staging_path)? {
+            fs::rename(staging_path.join(&name), data_path.join(&name))
+                .map_err(ClusterError::from_io("create", &data_path.join(&name)))?;
+        }
+        let _absent = fs::remove_dir(&staging_path);
+        sync_directory(&data_path)
     }
+}
+
+fn sync_directory(path: &Path) -> Result<(), ClusterError> {
+    fs::File::open(path).and_then(|file| file.sync_all()).map_err(ClusterError::from_io("sync", path))
 }

@@ -7,9 +7,10 @@ use orbital_config::SatelliteConfig;
 use orbital_relay::driver::RecordDirectory;
 use orbital_storage::{Directory, DirectoryLock};
 
-/// Tests whether `data_directory` holds anything but its lock file.
+/// Tests whether `data_directory` holds anything but its lock file, and the `lost+found` of a file system of its own.
 pub fn is_provisioned(data_directory: &std::path::Path) -> std::io::Result<bool> {
-    Ok(std::fs::read_dir(data_directory)?.count() > 1)
+    let children = std::fs::read_dir(data_directory)?.collect::<Result<Vec<_>, _>>()?;
+    Ok(children.iter().any(|child| child.file_name() != "lock" && child.file_name() != "lost+found"))
 }
 
 /// Marks an empty data directory as that of a satellite that has never signed anything, and initializes the counter.
