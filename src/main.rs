@@ -24,9 +24,10 @@ macro_rules! println {
 mod commands;
 
 use clap::Parser;
+use commands::Command;
 use std::process::ExitCode;
 
-/// `EX_NOPERM` of sysexits.h. The systemd unit does not restart a program after it.
+/// `EX_NOPERM` of sysexits.h. The systemd unit does not restart a service after it.
 const REJECTED_PIN_EXIT_CODE: u8 = 77;
 
 /// A validator frees most memory on another thread than the one that allocated it (`journal/ground-latency.md`).
@@ -38,17 +39,23 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[command(version)]
 struct Arguments {
     #[command(subcommand)]
-    command: commands::Command,
+    command: Command,
     #[command(flatten)]
     _name_options: commands::NameOptions,
 }
 
 fn main() -> ExitCode {
-    match Arguments::parse().command.run_command() {
+    let command = Arguments::parse().command;
+    let is_service = matches!(command, Command::Serve(_) | Command::Planner(_) | Command::MissionGate(_));
+    match command.run_command() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
-            if orbital_signer::has_rejected_pin() { REJECTED_PIN_EXIT_CODE.into() } else { ExitCode::FAILURE }
+            if is_service && orbital_signer::has_rejected_pin() {
+                REJECTED_PIN_EXIT_CODE.into()
+            } else {
+                ExitCode::FAILURE
+            }
         }
     }
 }

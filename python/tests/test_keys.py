@@ -110,11 +110,12 @@ def test_repeat_approval_after_agent_is_unlocked(fleet):
         assert operator.get_command(command_id).stage != "awaiting-approval"
 
 
-def test_send_wrong_pin_once_and_prevent_restart(fleet, tmp_path):
-    path = tmp_path / "key"
+def test_send_wrong_pin_once_and_prevent_restart(fleet):
+    shutil.copytree(fleet.directory / "cluster/clients/operator-1", fleet.directory / "cluster/clients/wrong-pin")
+    path = fleet.directory / "cluster/clients/wrong-pin/secret.key"
     path.touch(0o600)
     path.write_text(f"{format_uri('operator-1')}&pin-value=000001")
-    result = subprocess.run([BINARY, "key", "show", path], capture_output=True, check=False)
+    result = fleet.run_orbital("serve", "--profile", path.with_name("profile.toml"), "--listen", "127.0.0.1:0", check=False)
     unit = (Path(__file__).parents[2] / "deploy/orbital-ROLE@.service").read_text()
     assert f"\nRestartPreventExitStatus={result.returncode}\n" in unit
     # This process may be logged in already, in which case a token checks no PIN.

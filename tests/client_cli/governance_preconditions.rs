@@ -152,6 +152,8 @@ fn list_the_open_commands_of_a_dead_center_before_closing_its_epoch() {
     get_stdout(cluster.run_orbital(&format!("cluster up --only {selectors}")));
     let error = get_error(cluster.run_orbital("governance draft close.json close-epoch 1002 0 --timeout 20s"));
     assert!(error.contains(id) && !error.contains("was not read"), "{error}");
+    let error = get_error(cluster.run_orbital("governance draft revoke.json revoke-principal 1 --timeout 20s"));
+    assert!(error.contains(id) && !error.contains("was not read"), "{error}");
 }
 
 #[test]

@@ -171,3 +171,33 @@ fn leave_no_added_center_out_of_the_endorsers() {
     assert_eq!(drafted["operation"]["actions"][0]["centers"], json!([1001, 1002, 1003]));
     submit_actions(&cluster, "late.json", &[], "");
 }
+
+#[test]
+fn revoke_no_successor_of_a_named_principal() {
+    let cluster = start_cluster(1, "--speed 1", "validator,gateway");
+    cluster.draft_and_sign("bob.json", &["set-principal 2 new.key.pub --name bob --roles operator"]);
+    cluster.draft_and_sign("early.json", &["revoke-principal operator-2"]);
+    get_stdout(cluster.run_client("governance submit bob.json"));
+    assert_refusal(cluster.run_client("governance submit early.json"), "who has got number 2");
+    assert_refusal(
+        cluster.run_client("governance draft limit.json limit-principal operator-2 --class routine"),
+        "to another principal",
+    );
+    submit_actions(&cluster, "late.json", &["revoke-principal operator-2"], "");
+    let registry = cluster.run_operator(async |client| client.get_pending_state(None).await).registry;
+    assert_eq!(
+        (registry.governance_sequence, &*registry.principals[&orbital_protocol::PrincipalId(2)].name),
+        (2, "bob")
+    );
+}
+
+#[test]
+fn keep_each_node_of_concurrent_additions() {
+    let cluster = TestCluster::create_cluster();
+    let additions = [1002, 1003, 1004]
+        .map(|center| create_command(cluster.directory.path(), &format!("cluster add {center}")).spawn().unwrap());
+    assert!(additions.map(|mut addition| addition.wait().unwrap()).iter().all(|status| status.success()));
+    let path = cluster.directory.path().join("cluster/clients/operator-1/profile.toml");
+    let profile: orbital_config::ClientProfile = orbital_config::ConfigFile::read_file(&path).unwrap();
+    assert_eq!(profile.gateways.len(), 4);
+}

@@ -78,6 +78,9 @@ pub fn run_command(Arguments { directory, action }: Arguments) -> anyhow::Result
             || format!("{} is not a cluster directory; create one with `orbital cluster init`", directory.display());
         Cluster::open_directory(&directory).with_context(context)
     };
+    // Both read and rewrite the manifest and every configuration.
+    let changes_members = matches!(action, Action::Add(_) | Action::Remove { .. });
+    let _lock = changes_members.then(|| std::fs::File::open(&directory).and_then(|file| file.lock().map(|()| file)));
     match action {
         Action::Init(arguments) => initialize_cluster(&directory, *arguments),
         Action::Add(arguments) => membership::add_node(open_cluster()?, arguments),

@@ -185,12 +185,19 @@ impl ActionArguments {
         matches!(self, Self::EnableWitnessVotes | Self::EnableFormat)
     }
 
-    /// `registry` includes the earlier actions of the operation.
+    /// `registry` includes the earlier actions of the operation, and `pending` the pending operations instead.
     pub async fn create_actions(
         &self,
         session: &ClientSession,
         registry: &Registry,
+        pending: &Registry,
     ) -> anyhow::Result<Vec<GovernanceAction>> {
+        let head = session.client.get_session().get_head();
+        // Returns whether a pending operation gives the number of the principal with `name` to another person.
+        let is_reassigned = |id: PrincipalId, name: &str| {
+            let [present, next] = [&*head.state.registry, pending].map(|registry| registry.principals.get(&id));
+            present.is_some_and(|present| present.name == name) && next.is_some_and(|next| next.name != name)
+        };
         Ok(vec![match *self {
             Self::SetPrincipal { id, ref key, ref name, ref roles, ref limits } => {
                 let principal = Principal { name: name.clone(), key: read_public_key(key)?, roles: roles.clone() };
@@ -207,11 +214,23 @@ impl ActionArguments {
                 action
             }
             Self::LimitPrincipal { ref number_or_name, ref limits, .. } => {
-                limits.create_action(session, registry, resolve_principal(number_or_name, registry)?)?
+                let id = resolve_principal(number_or_name, registry)?;
+                anyhow::ensure!(
+                    !is_reassigned(id, number_or_name),
+                    "a pending operation gives the number {id} of {number_or_name} to another principal, whom the limits \
+                     would then bind"
+                );
+                limits.create_action(session, registry, id)?
             }
             Self::RevokePrincipal { ref number_or_name } => {
                 let id = resolve_principal(number_or_name, registry)?;
                 let key = registry.principals[&id].key;
+                if is_reassigned(id, number_or_name) {
+                    eprintln!(
+                        "A pending operation gives number {id} to another principal, so only this key is revoked."
+                    );
+                    return Ok(vec![GovernanceAction::RevokeKey { key }]);
+                }
                 return Ok(vec![GovernanceAction::RevokePrincipal { id }, GovernanceAction::RevokeKey { key }]);
             }
             Self::SetSatellite { id, ref key, allow_unproven_key } => {

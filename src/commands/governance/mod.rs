@@ -23,6 +23,7 @@ use orbital_protocol::{codec::Statement, *};
 use replacements::ReplacedPrincipal;
 use serde::{Deserialize, Serialize};
 use std::{
+    collections::BTreeMap,
     path::{Path, PathBuf},
     sync::Arc,
     time::{SystemTime, UNIX_EPOCH},
@@ -103,6 +104,9 @@ struct OperationFile {
     open_commands: OpenCommands,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     replaced_principals: Vec<ReplacedPrincipal>,
+    /// The name of each principal whose number the operation revokes or limits, at drafting time. It is not signed.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    restricted_principals: BTreeMap<PrincipalId, String>,
     /// The centers that the drafter has left out of the operation's endorsers. It is not signed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     excluded_endorsers: Option<Vec<NodeId>>,
@@ -174,7 +178,7 @@ async fn draft_action(
         let mut operation = create_operation(earlier_actions.clone());
         let registry =
             predict_state(context, &operation, state).context("the earlier actions no longer apply")?.registry;
-        operation.actions.extend(action.create_actions(session, &registry).await?);
+        operation.actions.extend(action.create_actions(session, &registry, &pending_state.registry).await?);
         let operation = create_operation(operation.actions);
         predict_state(context, &operation, state).context("the action does not apply")?;
         anyhow::Ok(operation)
@@ -214,10 +218,13 @@ async fn draft_action(
     let excluded_endorsers = endorsers::list_excluded_centers(&operation, &after.registry);
     let replaced_principals = replacements::list_replaced_principals(&operation, &before.registry);
     replacements::print_replacements(&replaced_principals);
+    let restricted_principals = replacements::list_restricted_principals(&operation, &before.registry);
+    replacements::print_restrictions(&restricted_principals);
     rekeying::print_required_proofs(&operation, &head.state.registry);
     let file = OperationFile {
         open_commands,
         replaced_principals,
+        restricted_principals,
         excluded_endorsers,
         format_version: FILE_FORMAT_VERSION,
         genesis_hash: context.genesis_hash,
@@ -234,7 +241,7 @@ async fn draft_action(
                 | GovernanceAction::RequireProvenKey { .. }
         )
     };
-    let action_count = file.governance.operation.actions.iter().filter(|action| !is_implied(action)).count();
+    let action_count = file.governance.operation.actions.iter().filter(|action| !is_implied(action)).count().max(1);
     let threshold = file.governance_keys.threshold;
     session.print_result(
         &file.governance,
@@ -313,6 +320,7 @@ fn sign_operation(path: &Path, key_path: &Path, genesis_path: &Path, may_void_co
         path.display()
     );
     replacements::print_replacements(&file.replaced_principals);
+    replacements::print_restrictions(&file.restricted_principals);
     file.open_commands.require_consent(may_void_commands)?;
     let signature = context.request_signature(&key, &file.governance.operation)?;
     file.governance.insert_signature(key.get_public_key(), signature);

@@ -16,6 +16,7 @@ const READ_PROGRESS_TIMEOUT: Duration = Duration::from_secs(3);
 const URGENT_SCAN_TIMEOUT: Duration = Duration::from_secs(15);
 /// Any other scan ends after this many request timeouts. Each step of a read at a dead center takes one.
 const SCAN_TIMEOUT_FACTOR: u32 = 6;
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args, Clone, Copy)]
 pub struct ConsentArguments {
@@ -147,31 +148,41 @@ impl<'a> CommandScanner<'a> {
         let deadline = Instant::now() + timeout;
         let is_closing = |action: &GovernanceAction| matches!(action, GovernanceAction::CloseEpoch { .. });
         let waits_for_mirrors = needs_all_logs || (self.operation.actions.iter().any(is_closing) && !is_urgent);
-        let progress_timeout = if waits_for_mirrors { timeout } else { READ_PROGRESS_TIMEOUT };
-        let mut unread_logs = self.read_logs(progress_timeout, deadline).await;
+        let mut unread_logs = self.read_logs(waits_for_mirrors, deadline).await;
         let ids = {
             let catalog = self.follower.lock_catalog().await;
             Vec::from_iter(changes.iter().flat_map(|change| change.list_candidates(catalog.list_reports())))
         };
         if self.follower.require_commands(ids) && self.follower.has_skipped_entries() {
-            unread_logs = self.read_logs(progress_timeout, deadline).await;
+            unread_logs = self.read_logs(waits_for_mirrors, deadline).await;
         }
         Ok(Scan { items: self.list_voided_commands(&changes).await?, unread_logs })
     }
 
     /// Returns the logs of which entries may be missing, and may still be read.
-    async fn read_logs(&self, progress_timeout: Duration, deadline: Instant) -> Vec<UnreadLog> {
+    async fn read_logs(&self, waits_for_mirrors: bool, deadline: Instant) -> Vec<UnreadLog> {
         let state = &self.session.client.get_session().get_head().state;
         let get_position =
             |log: LogId| (self.follower.get_next_index(log), self.follower.count_answered_lookups(log.center));
         let get_progress = || LogProgress::from_iter(state.chain.logs.keys().map(|log| (*log, get_position(*log))));
+        let read_timeout = if waits_for_mirrors { Duration::MAX } else { READ_PROGRESS_TIMEOUT };
+        // A mirror's empty answer counts only after its center has been silent for one request timeout.
+        let retry_timeout = if waits_for_mirrors { self.session.get_timeout() * 3 / 2 } else { Duration::ZERO };
+        let mut progress_time = Instant::now();
         loop {
             let previous_progress = get_progress();
             let remaining_time = deadline.saturating_duration_since(Instant::now()).max(READ_PROGRESS_TIMEOUT);
-            let mut unread_logs = self.follower.read_logs(progress_timeout.min(remaining_time)).await;
+            let mut unread_logs = self.follower.read_logs(read_timeout.min(remaining_time)).await;
             unread_logs.retain(|unread| !unread.is_remainder_read && unread.has_active_holder(&state.registry));
-            if Instant::now() >= deadline || !has_progress(&unread_logs, &previous_progress, &get_progress()) {
+            if unread_logs.is_empty() || Instant::now() >= deadline {
                 return unread_logs;
+            }
+            if has_progress(&unread_logs, &previous_progress, &get_progress()) {
+                progress_time = Instant::now();
+            } else if progress_time.elapsed() >= retry_timeout {
+                return unread_logs;
+            } else {
+                tokio::time::sleep(RETRY_INTERVAL).await;
             }
         }
     }

@@ -3,7 +3,7 @@
 use anyhow::bail;
 use orbital_protocol::*;
 use serde::{Deserialize, Serialize};
-use std::fmt;
+use std::{collections::BTreeMap, fmt};
 
 /// What `draft` has found, for `sign` to show offline. It is not signed, and `submit` looks again.
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -51,6 +51,42 @@ pub fn check_replacements(
         let is_shown = drafted.iter().any(|shown| shown.id == *id && shown.previous.name == previous.name);
         if previous.name != next.name && !is_shown {
             bail!("the operation {replacement}, which its draft did not show; draft it again, into a new file");
+        }
+    }
+    Ok(())
+}
+
+/// Lists the name of each principal in `before` whose number `operation` revokes or limits.
+pub fn list_restricted_principals(operation: &GovernanceOperation, before: &Registry) -> BTreeMap<PrincipalId, String> {
+    let find_name = |action: &GovernanceAction| match action {
+        GovernanceAction::RevokePrincipal { id } | GovernanceAction::SetPrincipalLimits { id, .. } => {
+            Some((*id, before.principals.get(id)?.name.clone()))
+        }
+        _ => None,
+    };
+    operation.actions.iter().filter_map(find_name).collect()
+}
+
+pub fn print_restrictions(names: &BTreeMap<PrincipalId, String>) {
+    for (id, name) in names {
+        eprintln!("The operation revokes or limits principal {id}, {}.", quote_text(name));
+    }
+}
+
+/// Fails if one of the `drafted` numbers now belongs to another person, whom `operation` would revoke or limit.
+pub fn check_restrictions(
+    operation: &GovernanceOperation,
+    before: &Registry,
+    drafted: &BTreeMap<PrincipalId, String>,
+) -> anyhow::Result<()> {
+    for (id, name) in list_restricted_principals(operation, before) {
+        if let Some(drafted_name) = drafted.get(&id).filter(|drafted_name| **drafted_name != name) {
+            bail!(
+                "the operation would revoke or limit {}, who has got number {id} from {} since its draft; draft it again, \
+                 into a new file",
+                quote_text(&name),
+                quote_text(drafted_name)
+            );
         }
     }
     Ok(())

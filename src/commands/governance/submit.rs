@@ -189,7 +189,7 @@ fn check_operation_result(result: OperationResult) -> anyhow::Result<()> {
 /// Checks the operation against the session's head and the pending operations.
 async fn check_operation(
     session: &ClientSession,
-    OperationFile { governance, replaced_principals, excluded_endorsers, .. }: &OperationFile,
+    OperationFile { governance, replaced_principals, restricted_principals, excluded_endorsers, .. }: &OperationFile,
     Prediction { head, pending, expected_state, before, after, .. }: &Prediction,
     accepted_losses: &LossArguments,
 ) -> anyhow::Result<()> {
@@ -237,6 +237,7 @@ async fn check_operation(
     super::quorum::check_quorum(session, &before.registry, &after.registry).await?;
     unchecked_state.check_open_epoch_remains(before)?;
     endorsers::check_excluded_centers(operation, &after.registry, excluded_endorsers.as_deref())?;
+    replacements::check_restrictions(operation, &before.registry, restricted_principals)?;
     replacements::check_replacements(operation, &before.registry, replaced_principals)?;
     preconditions::check_planner_shares(session, &before.registry, &after.registry).await?;
     preconditions::check_remaining_plan(session, operation, &before.registry, &after.registry).await?;
