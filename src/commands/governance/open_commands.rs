@@ -4,7 +4,7 @@ use crate::commands::{client_session::ClientSession, command::CommandView, histo
 use anyhow::ensure;
 use orbital_client::{CommandFollower, CommandScope, UnreadLog};
 use orbital_history::{StateChange, VoidingCause};
-use orbital_protocol::{Center, CommandId, GovernanceAction, GovernanceOperation, LogId, escape_text};
+use orbital_protocol::{CommandId, GovernanceAction, GovernanceOperation, LogId, escape_text};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -105,11 +105,8 @@ pub struct CommandScanner<'a> {
 
 impl<'a> CommandScanner<'a> {
     pub fn new(session: &'a ClientSession, operation: &'a GovernanceOperation) -> Self {
-        let registry = &session.client.get_session().get_head().state.registry;
-        // Only the outcomes show the commands of a center that was retired without a mirror, and no index lists those.
-        let has_lost_center = !registry.parameters.has_wan && registry.centers.values().any(Center::is_retired);
-        let time = session.get_time().ok().filter(|_| !has_lost_center);
-        let follower = session.client.follow_selected_commands(time.map_or(CommandScope::All, CommandScope::OpenAt));
+        let scope = session.get_time().map_or(CommandScope::All, CommandScope::OpenAt);
+        let follower = session.client.follow_selected_commands(scope);
         Self { session, operation, follower: follower.look_up_selectively() }
     }
 

@@ -130,7 +130,7 @@ impl CommandIndex {
                 let command = compute_fingerprint(&delivery.command);
                 self.fill_slot(Slot { command, kind, owner: author.0, variant }, index);
             }
-            _ => self.add_outcome(verifier, index, leaf),
+            _ => self.add_outcome(verifier, registry, index, leaf),
         }
     }
 
@@ -274,7 +274,7 @@ impl CommandIndex {
         }
     }
 
-    fn add_outcome(&mut self, verifier: &RootVerifier, index: u64, leaf: &Leaf) {
+    fn add_outcome(&mut self, verifier: &RootVerifier, registry: &Registry, index: u64, leaf: &Leaf) {
         let outcomes = leaf.entry.list_outcomes();
         if outcomes.is_empty() {
             return;
@@ -287,6 +287,10 @@ impl CommandIndex {
             if key_status.is_some_and(|status| status != KeyStatus::Replaced) {
                 self.orders.add_outcome(outcome);
                 self.overlaps.add_outcome(outcome);
+                if let Some(command) = self.find_unlisted_copy(leaf, outcome) {
+                    self.orders.add_order(index, outcome.command, &command.order);
+                    self.overlaps.add_command(verifier.get_context(), registry, index, outcome.command, command);
+                }
             }
             let slot = Slot {
                 command: compute_fingerprint(&outcome.command),
@@ -296,6 +300,19 @@ impl CommandIndex {
             };
             self.fill_slot(slot, index);
         }
+    }
+
+    /// Returns the copy that accompanies `outcome` in `leaf`, if its command is open and this log lacks the order. The log
+    /// that has it can be lost while the command is on board.
+    fn find_unlisted_copy<'a>(&self, leaf: &'a Leaf, outcome: &Outcome) -> Option<&'a SignedCommand> {
+        let command = &leaf.entry.get_link()?.link.find_copy(outcome.command)?.command;
+        let is_order = |(slot, _): (Slot, u64)| slot.kind <= SlotKind::AuthorizedOrder;
+        let is_unlisted = !outcome.kind.is_terminal()
+            && command.order.satellite == outcome.satellite
+            && command.order.compute_id() == outcome.command
+            && !self.has_terminal_outcome(&command.order).unwrap_or(false)
+            && !self.read_slots(&outcome.command).map_while(Result::ok).any(is_order);
+        is_unlisted.then_some(command)
     }
 
     fn add_governance(

@@ -18,8 +18,9 @@ struct OpenOrder {
 }
 
 impl OpenOrder {
-    fn create_time_key(&self) -> Vec<u8> {
-        create_time_key(self.window_end, self.index)
+    /// One entry with outcomes can hold the copies of several commands.
+    fn create_time_key(&self, id: CommandId) -> Vec<u8> {
+        [&create_time_key(self.window_end, self.index), &id.0[..8]].concat()
     }
 
     fn create_id_key(&self, id: CommandId) -> Vec<u8> {
@@ -54,7 +55,7 @@ impl OrderIndex {
     pub fn add_order(&self, index: u64, id: CommandId, order: &CommandOrder) {
         let is_cancellable = order.is_ended_by(OutcomeKind::Cancelled);
         let open = OpenOrder { index, window_end: order.not_after, satellite: order.satellite, is_cancellable };
-        self.open_indexes.insert_value(&open.create_time_key(), &index);
+        self.open_indexes.insert_value(&open.create_time_key(id), &index);
         self.open_orders.insert_value(&open.create_id_key(id), &open);
     }
 
@@ -81,7 +82,7 @@ impl OrderIndex {
         let copies = Vec::from_iter(self.open_orders.read_prefix(&outcome.command.0).map_while(Result::ok));
         for open in copies {
             if open.satellite == outcome.satellite && (open.is_cancellable || outcome.kind != OutcomeKind::Cancelled) {
-                self.open_indexes.remove_value(&open.create_time_key());
+                self.open_indexes.remove_value(&open.create_time_key(outcome.command));
                 self.open_orders.remove_value(&open.create_id_key(outcome.command));
             }
         }
@@ -117,7 +118,7 @@ fn create_time_key(time: MissionTime, index: u64) -> Vec<u8> {
 fn list_oldest_indexes(table: &IndexTable<u64>, min_time: MissionTime, range: Range<u64>) -> io::Result<IndexedOrders> {
     let max_count = MAX_LOCATION_COUNT as usize;
     let mut indexes = table.read_range(&min_time.0.to_be_bytes(), None).process_results(|indexes| {
-        Vec::from_iter(indexes.filter(|index| range.contains(index)).k_smallest(max_count + 1))
+        Vec::from_iter(indexes.filter(|index| range.contains(index)).unique().k_smallest(max_count + 1))
     })?;
     let end_index = indexes.get(max_count).copied().unwrap_or(range.end);
     indexes.truncate(max_count);

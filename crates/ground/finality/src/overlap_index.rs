@@ -16,8 +16,10 @@ struct OpenCopy {
 }
 
 impl OpenCopy {
-    fn create_time_key(&self) -> Vec<u8> {
-        [create_time_prefix(self.period.satellite, self.period.end), self.index.to_be_bytes().to_vec()].concat()
+    /// One entry with outcomes can hold the copies of several commands.
+    fn create_time_key(&self, id: CommandId) -> Vec<u8> {
+        [&create_time_prefix(self.period.satellite, self.period.end)[..], &self.index.to_be_bytes(), &id.0[..8]]
+            .concat()
     }
 
     fn create_id_key(&self, id: CommandId) -> Vec<u8> {
@@ -59,7 +61,7 @@ impl OverlapIndex {
         {
             let is_authorized = has_approval && command.authorize(context, registry).is_ok();
             let copy = OpenCopy { period: OverlapQuery::from_order(&command.order), index, is_authorized };
-            self.copies_by_time.insert_value(&copy.create_time_key(), &copy);
+            self.copies_by_time.insert_value(&copy.create_time_key(id), &copy);
             self.copies_by_id.insert_value(&copy.create_id_key(id), &copy);
         }
     }
@@ -71,7 +73,7 @@ impl OverlapIndex {
         }
         let copies = Vec::from_iter(self.copies_by_id.read_prefix(&outcome.command.0).map_while(Result::ok));
         for copy in copies.into_iter().filter(|copy| copy.period.satellite == outcome.satellite) {
-            self.copies_by_time.remove_value(&copy.create_time_key());
+            self.copies_by_time.remove_value(&copy.create_time_key(outcome.command));
             self.copies_by_id.remove_value(&copy.create_id_key(outcome.command));
         }
     }
@@ -83,7 +85,7 @@ impl OverlapIndex {
             let copies = copies.take_while(|copy| copy.period.satellite == query.satellite);
             let ranks =
                 copies.filter(|copy| copy.period.start <= query.end).map(|copy| (!copy.is_authorized, copy.index));
-            ranks.k_smallest(OverlapQuery::MAX_COPY_COUNT).map(|(_, index)| index).collect()
+            ranks.unique().k_smallest(OverlapQuery::MAX_COPY_COUNT).map(|(_, index)| index).collect()
         })
     }
 }

@@ -2,7 +2,7 @@
 
 /// An index of another version is rebuilt. Raise it with each change to the keys, values or meaning of a table, or to a
 /// type in a checkpoint.
-pub const INDEX_VERSION: u32 = 4;
+pub const INDEX_VERSION: u32 = 5;
 
 pub(crate) const SLOTS: u8 = 1;
 pub(crate) const OPERATIONS: u8 = 2;

@@ -105,15 +105,23 @@ impl Client {
             let is_required = other == center || (registry.parameters.has_wan && !registry.is_center_retired(other));
             found.unlisted_center = found.unlisted_center.or((result.is_err() && is_required).then_some(other));
             for proven in result.into_iter().flatten().flat_map(|list| list.entries) {
-                let id = proven.entry.leaf.entry.get_order().map(CommandOrder::compute_id);
-                if let Some(id) = id.filter(|id| !own_ids.contains(id)) {
-                    copies.entry(id).or_default().push(proven.entry.into());
+                let entry = &proven.entry.leaf.entry;
+                if entry.get_link().is_some() && entry.verify_satellite_signature(&self.get_trust().verifier).is_err() {
+                    continue;
+                }
+                for command in queries.iter().flat_map(|query| list_overlapping_commands(*query, entry)) {
+                    let id = command.order.compute_id();
+                    if !own_ids.contains(&id) {
+                        copies.entry(id).or_default().push(proven.entry.clone().into());
+                    }
                 }
             }
         }
-        let count_signatures = |entry: &LoggedEntry| Some(entry.leaf.entry.get_command()?.signatures.len());
+        // A satellite has accepted the copy in an outcome.
+        let count_signatures =
+            |entry: &LoggedEntry| entry.leaf.entry.get_command().map_or(usize::MAX, |command| command.signatures.len());
         let mut copies = Vec::from_iter(copies);
-        copies.sort_by_key(|(_, entries)| std::cmp::Reverse(entries.iter().filter_map(count_signatures).max()));
+        copies.sort_by_key(|(_, entries)| std::cmp::Reverse(entries.iter().map(count_signatures).max()));
         let max_count = MAX_CONFLICT_COUNT * queries.len();
         found.is_complete &= copies.len() <= max_count;
         let (ids, entries): (Vec<_>, Vec<_>) = copies.into_iter().take(max_count).unzip();
@@ -162,5 +170,11 @@ impl Client {
 }
 
 fn overlaps_leaf(query: OverlapQuery, leaf: &Leaf) -> bool {
-    leaf.entry.get_order().is_some_and(|order| query.overlaps_order(order))
+    list_overlapping_commands(query, &leaf.entry).next().is_some()
+}
+
+/// Selects among the order in `entry`, or the copies that accompany its outcomes, whose own entries may be lost.
+fn list_overlapping_commands(query: OverlapQuery, entry: &Entry) -> impl Iterator<Item = &SignedCommand> {
+    let copies = entry.get_link().into_iter().flat_map(|signed| signed.link.list_copies()).map(|copy| &copy.command);
+    entry.get_command().into_iter().chain(copies).filter(move |command| query.overlaps_order(&command.order))
 }

@@ -2,15 +2,16 @@
 
 mod repetition;
 
+use super::governance_pages::GovernanceListing;
 use crate::channel::Channel;
 use crate::listing::Listing;
 use crate::query::{Agreement, Query};
 use crate::{Client, ClientError, CommandReport};
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use orbital_history::{CommandCatalog, FleetKeys, LoggedEntry};
-use orbital_protocol::ledger::{MAX_LOCATION_COUNT, Refusal, Request};
+use orbital_protocol::ledger::{Refusal, Request};
 use orbital_protocol::*;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -154,8 +155,9 @@ impl Client {
     ) -> Vec<LoggedEntry> {
         let trust = self.get_trust();
         let head = self.get_session().get_head();
-        let mut logs: Vec<_> =
-            head.state.chain.logs.keys().copied().filter(|log| centers.contains(&log.center)).collect();
+        let logs = head.state.chain.logs.keys().copied().filter(|log| centers.contains(&log.center));
+        let mut listings =
+            Vec::from_iter(logs.map(|log| GovernanceListing::new(self, log, self.get_timeouts().request)));
         let is_complete = |entries: &[LoggedEntry]| {
             let operations = entries.iter().filter_map(|entry| LoggedOperation::from_leaf(&entry.leaf));
             let (context, registry) = (trust.get_context(), &head.state.registry);
@@ -165,36 +167,12 @@ impl Client {
             }
         };
         let mut entries = Vec::new();
-        let mut skip_count = 0;
-        while !logs.is_empty() && !is_complete(&entries) {
-            let fetch_page = |log: LogId| async move {
-                (log, self.fetch_governance_page(log, skip_count).await.unwrap_or_default())
-            };
-            for (log, page) in join_all(std::mem::take(&mut logs).into_iter().map(fetch_page)).await {
-                logs.extend((page.len() >= MAX_LOCATION_COUNT as usize).then_some(log));
-                entries.extend(page);
-            }
-            skip_count = skip_count.saturating_add(MAX_LOCATION_COUNT);
+        while !listings.iter().all(GovernanceListing::has_ended) && !is_complete(&entries) {
+            let open_listings = listings.iter_mut().filter(|listing| !listing.has_ended());
+            join_all(Vec::from_iter(open_listings).into_iter().map(|listing| listing.read_page(self))).await;
+            entries = listings.iter().flat_map(GovernanceListing::list_partial_entries).cloned().collect();
         }
         entries
-    }
-
-    async fn fetch_governance_page(&self, log: LogId, skip_count: u32) -> Result<Vec<LoggedEntry>, ClientError> {
-        Ok(self.limit_optional_read(log.center, self.collect_governance_page(log, skip_count)).await?.0)
-    }
-
-    /// Reads every governance entry of `log`.
-    pub(super) async fn fetch_governance_entries(&self, log: LogId) -> Result<Vec<LoggedEntry>, ClientError> {
-        let mut entries = Vec::new();
-        for skip_count in (0..).step_by(MAX_LOCATION_COUNT as usize) {
-            let page = self.fetch_governance_page(log, skip_count).await?;
-            let is_last_page = page.len() < MAX_LOCATION_COUNT as usize;
-            entries.extend(page);
-            if is_last_page {
-                break;
-            }
-        }
-        Ok(entries)
     }
 
     /// Limits a read without which the caller can continue, so that one dead center does not slow down every lookup.
@@ -452,15 +430,24 @@ impl<'a> Lookup<'a> {
         let client = self.client;
         let mut logs = Vec::from_iter(client.get_session().get_head().state.chain.logs.keys().copied());
         logs.retain(|log| self.centers.contains(&log.center));
-        let results = join_all(logs.iter().map(|log| Box::pin(client.fetch_governance_entries(*log)))).await;
-        for (log, result) in logs.into_iter().zip(results) {
-            match result {
-                Ok(entries) => entries.into_iter().for_each(|entry| self.catalog.add_entry(entry)),
-                Err(_) if client.get_session().is_log_open(log) => self.partial_centers.push(log.center),
-                // A closed log can be lost for good.
-                Err(error) => tracing::debug!(%log, %error, "cannot read the governance entries"),
-            }
+        let read_log = |log: &LogId| Box::pin(client.read_governance_entries(*log, client.get_timeouts().request));
+        let listings = join_all(logs.iter().map(read_log)).await;
+        let mut unread_logs = Vec::new();
+        for (log, listing) in logs.into_iter().zip(listings) {
+            listing.list_partial_entries().for_each(|entry| self.catalog.add_entry(entry.clone()));
+            unread_logs.extend(listing.require_complete().is_err().then_some(log));
         }
+        // A closed log can be lost for good. The root takes its operations only from a gateway, which can rule them out.
+        let mut held = BTreeMap::new();
+        if unread_logs.iter().any(|log| !client.get_session().is_log_open(*log)) {
+            held = client.fetch_gateway_operations(client.get_timeouts().failover * OTHER_CENTER_TIMEOUT_FACTOR).await;
+        }
+        let is_known = |signed: &SignedGovernance| {
+            self.catalog.list_operations().any(|logged| logged.governance.operation == signed.operation)
+        };
+        let are_all_known = !held.is_empty() && held.values().flatten().all(is_known);
+        unread_logs.retain(|log| client.get_session().is_log_open(*log) || !are_all_known);
+        self.partial_centers.extend(unread_logs.iter().map(|log| log.center));
     }
 
     /// Lists the forked logs that no earlier call has listed. Until the root has ruled, only their validators may know of

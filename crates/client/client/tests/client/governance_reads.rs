@@ -3,7 +3,7 @@
 use crate::mock::*;
 use orbital_client::Refusal;
 use orbital_fixtures::TestFleet;
-use orbital_net::ledger::{ClientMessage, Request, Response, ServerMessage};
+use orbital_net::ledger::{ClientMessage, MAX_LOCATION_COUNT, Request, Response, ServerMessage};
 use orbital_protocol::*;
 use std::sync::Arc;
 use std::time::Duration;
@@ -43,6 +43,37 @@ fn change_other_center(
         answers
     });
     fleet.update_validators(OTHER_CENTER, 1..=7, |validator| validator.behavior = Some(behavior.clone()));
+}
+
+#[tokio::test]
+async fn name_center_with_an_unproven_operation_as_unread() {
+    let fleet = MockFleet::start_fleet();
+    let id = log_command_and_operations(&fleet, 2);
+    change_other_center(&fleet, |request, result| {
+        if matches!(request, Request::GetEntry { index: 1, .. }) {
+            *result = Err(Refusal::Unavailable);
+        }
+    });
+    let client = fleet.create_client(OPERATOR);
+    assert_eq!(client.get_command_report(CENTER, id).await.unwrap().unread_centers, [OTHER_CENTER]);
+    assert_eq!(client.collect_pending_state(None).await.unread_logs, [OTHER_LOG]);
+}
+
+/// The mock ignores `skip_count`.
+#[tokio::test(flavor = "multi_thread")]
+async fn end_lookup_although_validators_repeat_a_full_page_of_operations() {
+    let fleet = MockFleet::start_fleet();
+    let id = log_command_and_operations(&fleet, MAX_LOCATION_COUNT.into());
+    let has_third_page = Arc::new(std::sync::atomic::AtomicBool::new(false));
+    let flag = has_third_page.clone();
+    change_other_center(&fleet, move |request, result| {
+        if matches!(request, Request::FindGovernance { skip_count, .. } if *skip_count >= 2 * MAX_LOCATION_COUNT) {
+            flag.store(true, std::sync::atomic::Ordering::SeqCst);
+            *result = Ok(Response::Locations(Vec::new()));
+        }
+    });
+    fleet.create_client(OPERATOR).get_command_report(CENTER, id).await.unwrap();
+    assert!(!has_third_page.load(std::sync::atomic::Ordering::SeqCst));
 }
 
 #[tokio::test]

@@ -157,3 +157,38 @@ fn keep_answer_within_half_of_a_response_when_many_clients_forge_outcomes() {
     let indexes = log.index.get_history(&log.burn.compute_id()).unwrap().unwrap().list_indexes();
     assert!(indexes.len() <= 512 && indexes.contains(&executed_index), "index_count {}", indexes.len());
 }
+
+#[test]
+fn list_outcome_with_copy_of_an_order_that_the_log_lacks() {
+    let mut log = IndexedLog::new();
+    let append_link = |log: &mut IndexedLog, order: &CommandOrder, kind| {
+        let outcome = Outcome { command: order.compute_id(), ..log.create_outcome(TARGET, kind, 0) };
+        let header = LeafHeader::new(MissionTime::ZERO, OPERATORS[0], 0, Default::default(), 0);
+        let command = log.fleet.sign_command(order.clone(), &OPERATORS);
+        let copy = Some(Box::new(CommandCopy { log: LOG, index: 900, header, command, ground_proof: None }));
+        let link = ChainLink {
+            satellite: TARGET,
+            incarnation: 0,
+            boot: BootId::derive(&[0; 32]),
+            sequence: log.size,
+            previous: Hash::default(),
+            final_count: 0,
+            time: MissionTime::ZERO,
+            event: ChainEvent::Outcome { outcome, copy },
+        };
+        let signed = link.sign(&log.fleet.context, &*log.fleet.create_signer(KeyOwner::Satellite(TARGET)));
+        log.append_entry(PrincipalId::from_gateway(LOG.center), signed.into());
+    };
+    let (known, lost) = (log.burn.clone(), TestFleet::create_order(TARGET, BURN_APID, 1));
+    for (order, kind, expected) in [
+        (&known, OutcomeKind::Accepted, vec![0]),
+        (&lost, OutcomeKind::Accepted, vec![0, 2]),
+        (&lost, OutcomeKind::Executed, vec![0]),
+        (&lost, OutcomeKind::Held, vec![0]),
+    ] {
+        append_link(&mut log, order, kind);
+        let selection = ledger::OrderSelection::Open { min_window_end: MissionTime::ZERO };
+        assert_eq!(log.index.list_orders(selection, log.size).unwrap().indexes, expected);
+        assert_eq!(log.index.list_overlapping_indexes(ledger::OverlapQuery::from_order(order)).unwrap(), expected);
+    }
+}
