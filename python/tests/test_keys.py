@@ -115,7 +115,9 @@ def test_send_wrong_pin_once_and_prevent_restart(fleet):
     path = fleet.directory / "cluster/clients/wrong-pin/secret.key"
     path.touch(0o600)
     path.write_text(f"{format_uri('operator-1')}&pin-value=000001")
-    result = fleet.run_orbital("serve", "--profile", path.with_name("profile.toml"), "--listen", "127.0.0.1:0", check=False)
+    result = fleet.run_orbital(
+        "serve", "--profile", path.with_name("profile.toml"), "--listen", "127.0.0.1:0", check=False
+    )
     unit = (Path(__file__).parents[2] / "deploy/orbital-ROLE@.service").read_text()
     assert f"\nRestartPreventExitStatus={result.returncode}\n" in unit
     # This process may be logged in already, in which case a token checks no PIN.

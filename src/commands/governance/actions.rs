@@ -214,13 +214,14 @@ impl ActionArguments {
                 action
             }
             Self::LimitPrincipal { ref number_or_name, ref limits, .. } => {
-                let id = resolve_principal(number_or_name, registry)?;
-                anyhow::ensure!(
-                    !is_reassigned(id, number_or_name),
-                    "a pending operation gives the number {id} of {number_or_name} to another principal, whom the limits \
-                     would then bind"
-                );
-                limits.create_action(session, registry, id)?
+                if let Ok(id) = resolve_principal(number_or_name, &head.state.registry) {
+                    anyhow::ensure!(
+                        !is_reassigned(id, number_or_name),
+                        "a pending operation gives the number {id} of {number_or_name} to another principal, whom the \
+                         limits would then bind"
+                    );
+                }
+                limits.create_action(session, registry, resolve_principal(number_or_name, registry)?)?
             }
             Self::RevokePrincipal { ref number_or_name } => {
                 let id = resolve_principal(number_or_name, registry)?;
