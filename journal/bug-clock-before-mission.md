@@ -13,6 +13,6 @@ That replaces the link's own correction. It begins with the first carrier, becau
 My first fix also gave the gate the uptime of a wait for the mission's start. A second tester showed that the gate took the wait for a step back, and ran a burn early by its length.
 The gate's uptime now starts with the mission, or with the first briefing that shows the mission has started.
 
-**Cost.** The simulator's Byzantine nodes use the radio without a relay, so one whose clock reads zero now has no timers.
+**Cost.** None.
 
 **Tests.** `start_on_time_after_a_wait_for_the_start_of_the_mission`, `advance_uptime_while_the_clock_is_before_origin`, and `keep_voting_while_clocks_are_before_mission_start` in `harness/byzantine`.

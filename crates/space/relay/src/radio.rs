@@ -137,12 +137,16 @@ impl Radio {
     }
 
     pub fn handle_timeout(&mut self, now: MissionTime) {
-        self.endpoint.handle_timeout(now);
+        self.endpoint.handle_timeout(self.clock.convert_reading(now));
     }
 
     /// Reports the mission time since the start by a monotonic clock. See [`RunningClock`].
     pub fn handle_uptime(&mut self, now: MissionTime, uptime_ms: u64) {
         self.clock.handle_uptime(now, uptime_ms);
+    }
+
+    pub fn get_clock(&self) -> &RunningClock {
+        &self.clock
     }
 
     pub fn restart_sessions(&mut self) {
@@ -163,6 +167,7 @@ impl Radio {
         now: MissionTime,
         mut pull_message: impl FnMut(NodeId) -> Option<Vec<u8>>,
     ) -> Vec<Transmit> {
+        let now = self.clock.convert_reading(now);
         std::iter::from_fn(|| self.endpoint.poll_transmit(now, &mut pull_message)).collect()
     }
 

@@ -50,6 +50,24 @@ fn never_repeat_command_after_wipe() {
 }
 
 #[test]
+fn log_a_run_that_only_the_flight_software_remembers_after_its_window_has_ended() {
+    let mut fleet = VirtualFleet::start();
+    // No pass of the target lies between this time and the wipe.
+    let execute_at = MissionTime(8 * HOUR_MS + 55 * 60_000);
+    let mut order = fleet.create_order(TARGET, BURN_APID);
+    (order.execute_at, order.not_after) = (Some(execute_at), execute_at.add_ms(60_000));
+    let burn = fleet.submit_order(&order);
+    fleet.run_for(execute_at.add_ms(60_000).get_ms_since(fleet.now));
+    assert_eq!((fleet.count_executions(burn), fleet.ground.list_outcomes(TARGET, burn)), (1, vec![Accepted]));
+    fleet.stop_node(TARGET);
+    fleet.disks.remove(&TARGET);
+    fleet.run_for(6 * HOUR_MS);
+    fleet.start_with_past_executions(TARGET);
+    fleet.wait_for_outcome(TARGET, burn, Executed);
+    assert_eq!(fleet.count_executions(burn), 1);
+}
+
+#[test]
 fn never_repeat_command_after_rollback() {
     // With a further burn the root votes reveal the rollback. Without, only the returned outcome does.
     for has_further_burn in [false, true] {

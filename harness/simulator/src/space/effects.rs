@@ -120,7 +120,12 @@ impl Space {
         let is_clock_stopped = context.get_local_time(id.node).0 == 0;
         let is_honest = host.is_honest();
         let uptime_deadline = match host.get_radio() {
-            Some(node) if is_clock_stopped && is_honest => node.get_deadline(),
+            Some(node) if is_clock_stopped && (is_honest || id.node.is_satellite()) => node.get_deadline(),
+            // A Byzantine gateway has the running clock only in its radio.
+            Some(node) if is_clock_stopped => {
+                let radio = node.get_radio_mut();
+                radio.get_deadline().map(|deadline| radio.get_clock().convert_deadline(deadline))
+            }
             _ => None,
         };
         let deadline = deadline.into_iter().chain(uptime_deadline.map(|delay| context.now.add_ms(delay.0))).min();

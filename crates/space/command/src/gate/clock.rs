@@ -48,7 +48,7 @@ pub struct GateClock {
     has_recorded_step_back: bool,
     margin_ms: u64,
     reports: BTreeMap<NodeId, ClockReport>,
-    /// Each peer's last fresh report, if it was taken for delayed.
+    /// The first of each peer's last fresh reports that have one offset, and were all taken for delayed.
     delayed_reports: BTreeMap<NodeId, ClockReport>,
     /// The last result of [`Self::compute_peer_boot_time_ms`], so that no dispute ends merely because reports expire.
     peer_boot_time_ms: Option<i128>,
@@ -136,17 +136,19 @@ impl GateClock {
         let boot_time_ms = self.compute_boot_time_ms(time);
         let previous = self.reports.get(&peer).filter(|report| report.is_fresh);
         let delay_ms = previous.map_or(self.boot_time_ms, |report| report.boot_time_ms) - boot_time_ms;
-        let is_repeated = self.delayed_reports.remove(&peer).is_some_and(|delayed| {
-            let is_created_later = i128::from(self.uptime_ms.saturating_sub(delayed.uptime_ms)) > delay_ms;
-            is_created_later && self.is_within_margin(delayed.boot_time_ms, boot_time_ms)
-        });
+        let first = self.delayed_reports.remove(&peer);
+        let first = first.filter(|first| self.is_within_margin(first.boot_time_ms, boot_time_ms));
+        // This report was then created after the first had arrived.
+        let is_repeated =
+            first.as_ref().is_some_and(|first| i128::from(self.uptime_ms.saturating_sub(first.uptime_ms)) > delay_ms);
         let own_times_ms = [self.boot_time_ms, self.compute_boot_time_ms(self.reading)];
         let is_delayed = (i128::from(self.margin_ms) + 1..=i128::from(self.margin_ms) + i128::from(max_delay_ms))
             .contains(&delay_ms)
             && !is_repeated
             && !own_times_ms.into_iter().any(|own_ms| self.is_within_margin(own_ms, boot_time_ms));
         if is_delayed {
-            self.delayed_reports.insert(peer, ClockReport { boot_time_ms, uptime_ms: self.uptime_ms, is_fresh: false });
+            let report = ClockReport { boot_time_ms, uptime_ms: self.uptime_ms, is_fresh: false };
+            self.delayed_reports.insert(peer, first.unwrap_or(report));
         }
         is_delayed
     }

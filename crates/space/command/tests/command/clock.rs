@@ -55,6 +55,19 @@ fn start_nothing_early_once_a_gateway_confirms_a_step_back_that_older_reports_ou
 }
 
 #[test]
+fn dispute_the_clock_by_briefings_that_come_more_often_than_their_offset() {
+    let mut satellite = TestSatellite::new();
+    satellite.uplink_order(&create_timed_burn(1, from_hours(3), None));
+    for minutes in 120..124 {
+        satellite.run_gate_until(from_minutes(minutes));
+        let briefing = Briefing { time: from_minutes(minutes - 2), ..satellite.create_briefing() };
+        satellite.gate.handle_briefing(GATEWAY, briefing, true, HOUR_MS as u64);
+    }
+    satellite.run_gate_until(from_hours(3));
+    assert_eq!(satellite.executed, []);
+}
+
+#[test]
 fn execute_on_time_through_step_of_clock() {
     for offset_ms in [YEAR_MS, HOUR_MS, -HOUR_MS] {
         let mut satellite = TestSatellite::new();

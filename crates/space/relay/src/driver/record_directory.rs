@@ -31,6 +31,10 @@ const STORE_NAMES: [(RecordName, &str); 12] = [
 ];
 const SCRUB_INTERVAL: Duration = Duration::from_secs(60);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// Blobs leave this much free space for the growth of the other records.
+const GROWTH_RESERVE_BYTES: u64 = 4 << 20;
+/// A [`StateStore`] writes this many new files before it frees the old ones.
+const STORE_COPY_COUNT: u64 = 3;
 
 pub struct RecordDirectory {
     directory: Directory,
@@ -41,6 +45,8 @@ pub struct RecordDirectory {
     report_directory: FileDirectory,
     /// The newest value of each record that is not durable yet.
     queued: BTreeMap<RecordName, Option<RecordValue>>,
+    /// Of the largest record that has been written to a store.
+    max_record_bytes: u64,
     last_scrub: Instant,
     last_failure: Option<Instant>,
 }
@@ -92,6 +98,7 @@ impl RecordDirectory {
                 blob_directory,
                 report_directory,
                 queued,
+                max_record_bytes: 0,
                 last_scrub,
                 last_failure: None,
             },
@@ -156,10 +163,16 @@ impl RecordDirectory {
     }
 
     fn flush_records(&mut self, is_selected: impl Fn(RecordName) -> bool) -> Result<(), StorageError> {
-        while let Some((&name, value)) = self.queued.iter().find(|(name, _)| is_selected(**name)) {
-            let bytes = value.as_ref().map(RecordValue::encode_value);
+        let mut names = Vec::from_iter(self.queued.keys().copied().filter(|name| is_selected(*name)));
+        // A blob that does not fit must not keep the deletion of another from freeing its space.
+        names.sort_by_key(|name| matches!(name, RecordName::Blob(_)) && self.queued[name].is_some());
+        for name in names {
+            let bytes = self.queued[&name].as_ref().map(RecordValue::encode_value);
             match name {
-                RecordName::Blob(digest) => self.blob_directory.write_file(digest, bytes)?,
+                RecordName::Blob(digest) => {
+                    bytes.iter().try_for_each(|bytes| self.check_blob_space(bytes.len()))?;
+                    self.blob_directory.write_file(digest, bytes)?;
+                }
                 RecordName::Reports(satellite) => {
                     let add_checksum = |bytes: Vec<u8>| [&Hash::compute(&bytes).0[..], &bytes].concat();
                     self.report_directory.write_file(satellite, bytes.map(add_checksum))?;
@@ -167,12 +180,27 @@ impl RecordDirectory {
                 _ => {
                     let store =
                         self.stores.get_mut(&name).expect("an unreadable record has a successor before any write");
-                    store.write_state(&bytes.unwrap_or_default())?;
+                    let bytes = bytes.unwrap_or_default();
+                    self.max_record_bytes = self.max_record_bytes.max(bytes.len() as u64);
+                    store.write_state(&bytes)?;
                 }
             }
             self.queued.remove(&name);
         }
         Ok(())
+    }
+
+    /// A node that cannot write a critical record reads no input, and so not the cancellation that would delete the blob.
+    fn check_blob_space(&self, byte_count: usize) -> Result<(), StorageError> {
+        let path = self.directory.get_path();
+        let needed_bytes = byte_count as u64 + GROWTH_RESERVE_BYTES + STORE_COPY_COUNT * self.max_record_bytes;
+        match rustix::fs::statvfs(path) {
+            // A file system without a size reports no blocks.
+            Ok(disk) if disk.f_blocks > 0 && disk.f_bavail.saturating_mul(disk.f_frsize) < needed_bytes => {
+                Err(StorageError::DiskFull { path: path.to_owned() })
+            }
+            _ => Ok(()),
+        }
     }
 
     fn scrub_stores(&mut self) -> Result<(), StorageError> {
@@ -213,5 +241,26 @@ fn count_successors(directory: &Directory, stem: &str) -> Result<u32, StorageErr
             Ok(_) | Err(StorageError::UnsupportedVersion { .. }) => count += 1,
             Err(error) => return Err(error),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn postpone_a_blob_that_would_leave_no_space_for_the_votes_and_still_delete_others() {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut records, _) = RecordDirectory::open(Directory::open(directory.path()).unwrap()).unwrap();
+        let [new, old] = [1, 2].map(|byte| Hash([byte; 32]));
+        records.queue_writes([Write::new(RecordName::Blob(old), 0u8)]);
+        records.flush_other_records().unwrap();
+        assert_eq!(records.blob_directory.list_names::<Hash>(), [old]);
+
+        records.max_record_bytes = u64::MAX / 4;
+        records
+            .queue_writes([Write::new(RecordName::Blob(new), 0u8), Write { name: RecordName::Blob(old), value: None }]);
+        records.flush_other_records().unwrap();
+        assert_eq!((records.blob_directory.list_names::<Hash>(), records.is_flushed()), (Vec::new(), false));
     }
 }
