@@ -8,7 +8,7 @@
 
 - The gate admits a decision or a selected alternative that can end a pending member to the reserve of ready commands, and any member an hour before its first rival. The outcome chain has a reserve of 1 MiB for decisions.
 - A courier sends a selection, and a member whose rival is due within 12 hours, before other commands. It sends no member before a decision that ends it.
-- A briefing lists each such member as it lists a cancellation that may be void, with the tag of the decision, until the target has signed for that. A gate that has the decision disregards the entry. One of version 5 waits for the next briefing, which follows its outcome.
+- A briefing lists each such member as it lists a cancellation that may be void, with the tag of the decision, until the target has signed for that and for the member that it selects. A gate that has the decision disregards the entry. One of version 5 waits for the next briefing, which follows its outcome.
 - A selection names the members that can start as its rivals, since a gateway may hold nothing else of the group. An independent tester (a model) found that my first version lacked this.
 - A member that waits for its stage is not ready, so its selection discards no alternative.
 

@@ -9,7 +9,7 @@ use crate::gate::get_command;
 use orbital_protocol::*;
 use std::collections::BTreeSet;
 
-/// A member, and a decision that ends it once the target applies that.
+/// A member, and a decision that ends it once the target applies that, or the member that such a selection names.
 pub type Exclusion = (CommandId, CommandId);
 
 /// `orders` have a group link. Besides them, the members are those that a decision names.
@@ -22,8 +22,12 @@ pub(super) fn list_exclusions(orders: &[(CommandId, &CommandOrder)]) -> BTreeSet
                 && Some(order.get_group_id().unwrap_or(*other)) == decision.get_group_id()
         });
         let members = decision.list_named_members().map(|member| member.id).chain(earlier.map(|(other, _)| *other));
-        let is_chosen = |member: &CommandId| decision.action == CommandAction::Select { choice: Some(*member) };
-        exclusions.extend(members.filter(|member| !is_chosen(member)).map(|member| (member, id)));
+        let choice = if let CommandAction::Select { choice } = decision.action { choice } else { None };
+        // A selection applies only once its member is on board too.
+        let held_choice = choice.filter(|choice| orders.iter().any(|(other, _)| other == choice));
+        for member in members.filter(|member| Some(*member) != choice) {
+            exclusions.extend([id].into_iter().chain(held_choice).map(|required| (member, required)));
+        }
     }
     exclusions
 }

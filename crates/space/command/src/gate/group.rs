@@ -184,7 +184,8 @@ impl Gate {
         // A finished record does not name its group.
         let judged = self.state.records.iter().filter(|(_, record)| match &record.stage {
             Stage::Pending { bundle, accepted_at } => {
-                get_order(bundle).is_decision() && (accepted_at.is_some() || !inputs.awaits_root_block(bundle))
+                get_order(bundle).extensions.group.is_some()
+                    && (accepted_at.is_some() || !inputs.awaits_root_block(bundle))
             }
             _ => true,
         });

@@ -47,6 +47,7 @@ fn start_no_overdue_original_before_the_decision_in_the_pass_of_its_briefing() {
         if precedes_briefing {
             satellite.uplink_bundle(&bundle).unwrap();
         }
+        assert_eq!(satellite.executed, []);
         let commands = gateway.create_briefing(satellite.now, TARGET, (0, 0)).0.commands;
         satellite.receive_briefing(GATEWAY, Briefing { commands, ..satellite.create_briefing() }, true);
         satellite.uplink_bundle(&bundle).unwrap();
@@ -54,6 +55,24 @@ fn start_no_overdue_original_before_the_decision_in_the_pass_of_its_briefing() {
         let outcomes = [&original, decision].map(|order| satellite.list_outcomes(order.compute_id()).pop());
         assert_eq!(outcomes, expected.map(Some), "{decision:?}, {precedes_briefing}");
     }
+}
+
+#[test]
+fn start_no_overdue_default_between_a_selection_and_its_alternative() {
+    let default = create_timed_burn(1, from_hours(3), Some(from_hours(1).0));
+    let alternative = create_member(2, 5, &[&default], true);
+    let selection = create_selection(&default, 2, Some(&alternative));
+    let mut satellite = TestSatellite::new();
+    satellite.uplink_order(&default);
+    let bundles = [&selection, &alternative].map(|order| satellite.ledger.finalize_order(order));
+    let gateway = create_gateway(&satellite.ledger, &bundles);
+    satellite.run_gate_until(from_minutes(170));
+    satellite.restart_gate_at(from_minutes(190));
+    let commands = gateway.create_briefing(satellite.now, TARGET, (0, 0)).0.commands;
+    satellite.receive_briefing(GATEWAY, Briefing { commands, ..satellite.create_briefing() }, true);
+    bundles.iter().for_each(|bundle| satellite.uplink_bundle(bundle).unwrap());
+    satellite.run_gate_until(from_hours(6));
+    assert_eq!(satellite.executed, [alternative.compute_id()]);
 }
 
 /// A gate of version 5 does not recognize the tag of the decision, and needs the new briefing.
