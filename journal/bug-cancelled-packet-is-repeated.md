@@ -18,6 +18,9 @@ routine-only mark, tells clients that a gate may repeat an order.
 
 **The model found a second path.** Operators could approve a hazardous repetition before the gate had checked it. The first signature on a repetition now makes the same check.
 
+**A second tester** (a model) replaced a packet under its old identifier, and the repetition still ran. Drafting and approving such a replacement now fail as `repeated`.
+Orders of 9ba1fb51 that are not routine-only have no marker, and one ran after its cancellation. A lookup now seeks repetitions for every packet with a predecessor. Until that exists, the cancellation of such an order that is blocked still fails as too late.
+
 **Cost.** A repetition takes two entries and two lookups, and starts 2 s later. A status of an open packet takes one more request per center. Validators of 9ba1fb51 index no repetition, so until they are upgraded a
 cancellation finds none, as before. The Python client and the console do not check that the deciding center has their cancellation.
 

@@ -8,4 +8,7 @@
 | After a reconnection, copied frames were logged twice and gaps not reported | The channels' state was per connection | It is per host, as for UDP | `drop_copies_and_report_gap_across_connections_of_one_host` |
 | Over 4 MiB of telecommands without a pause were all rejected | Only a read that ended with a packet released any | Beyond that size, a packet is released once 32 whole ones follow it | `release_every_command_of_a_stream_whose_reads_never_end_with_a_packet` |
 
+**A regression,** found by a second tester (a model): two simultaneous connections of one host shared that state, and destroyed each other's packets. A connection that starts beside another now continues with a copy
+(`keep_streams_of_simultaneous_connections_apart`).
+
 **Cost.** A packet that a disconnection cuts off is reported at the host's next frame, or at the stop.

@@ -9,6 +9,6 @@ of the submission and log them again; `telemetry verify` accepts that. A packet 
 
 **Not done.** A full queue still deletes the oldest digests that have a receipt, and then drops new ones with a logged count. The alternative stops live telemetry for as long as the root or every center is down.
 
-**Cost.** A stall delays telemetry by up to 2 s, and stops it while no center answers either, or while a telecommand waits for the same disk. Copies have only an upper bound on their time in the check of a capture's order.
+**Cost.** A stall delays telemetry by up to 2 s, and stops it while no center answers either, or if the stall begins during the submission of a telecommand. Copies have only an upper bound on their time in the check of a capture's order.
 
 **Test.** `log_each_entry_once_before_it_counts_as_safe_while_the_disk_stalls`.

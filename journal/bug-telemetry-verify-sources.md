@@ -4,8 +4,11 @@
 
 **Cause.** The marker of `relog` made every later entry of its client a copy, which has no lower bound on its time. The gate and the verifier disagreed about fill. Limits applied only to commands.
 
-**Fix.** A marker covers only the next `entry_count` entries of its stream. An unlogged idle packet counts as fill. Validators refuse digests outside a principal's satellites, and `--source` names the trusted clients.
+**Fix.** A marker covers only the next `entry_count` entries of its stream. An unlogged idle packet counts as fill. `--source` names the trusted clients.
 
-**Cost.** A principal that is limited to some satellites can no longer log the telemetry of others.
+**Tried and undone.** Validators refused digests outside a principal's satellites. A second tester (a model) showed that one such digest then stopped its outbox for good, with the digests of every permitted satellite.
+Ignoring them in the verifier instead would fail a true file after a later change of the limits, since a proof has only the newest registry. So without `--source`, every submitter still counts.
 
-**Tests.** `count_no_entry_of_another_stream_as_a_copy_of_relog`, `count_unlogged_idle_packets_as_fill_and_require_logged_ones`, `ignore_digests_of_untrusted_clients` and `refuse_digest_of_a_satellite_outside_the_limits`.
+**Cost.** None.
+
+**Tests.** `count_no_entry_of_another_stream_as_a_copy_of_relog`, `count_unlogged_idle_packets_as_fill_and_require_logged_ones` and `ignore_digests_of_untrusted_clients`.

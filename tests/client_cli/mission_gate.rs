@@ -712,6 +712,8 @@ fn stop_packet_under_any_of_its_identifiers() {
     let gate = TestGate::start_gate(&cluster);
     let repetitions = gate.wait_for_logged_commands(3);
     assert_eq!(read_status(3)["repeated_as"], repetitions[1]["id"]);
+    let replacement = format!("command issue --satellite 1 --apid 16 --data 09 --replaces {}", get_id(&events[3]));
+    assert!(get_error(cluster.run_client(&replacement)).contains("again"));
     for index in [3, 2] {
         assert_eq!(cancel_command(index)["result"], "cancelled");
     }

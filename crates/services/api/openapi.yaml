@@ -603,7 +603,7 @@ components:
       description: Why the caller may not approve, cancel or confirm.
       enum: [null, missing-role, outside-limits, already-signed, already-approved, not-countersignable, part-of-campaign, author-revoked, unsigned, orphaned, expired, wrong-incarnation,
              invalid, cancellation-requested, too-late, not-held, wrong-boot, not-cancellable, not-a-signer, unknown-target, nothing-to-cancel,
-             no-group, not-approved, superseded, member-unreported, conflict]
+             no-group, not-approved, superseded, member-unreported, conflict, repeated, repetition-unknown]
     Actions:
       description: Whether the token's principal may `approve`, `cancel` and, except for a campaign, `confirm` and `countersign` now. A single command also has `replace`, `add_alternative`, `select` and `select_none`.
       type: object
@@ -775,6 +775,7 @@ components:
           description: Absent in lists. A CDM's `conjunction` has `tca`, `miss_distance_m`, `collision_probability` and `object_names`.
           type: array
           items: { type: object, required: [name, digest, size, is_available, conjunction, text] }
+        repeated_as: { type: string, description: The command as which its mission gate has issued the packet again. Cancel or replace that one. }
         held_boot: { type: [string, "null"], description: The boot that a confirmation must name. }
         unread_centers: { type: array, description: They may have logged more about it., items: { $ref: "#/components/schemas/Node" } }
         claimed_location:

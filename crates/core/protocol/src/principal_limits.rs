@@ -21,8 +21,6 @@ pub struct PrincipalLimits {
 pub enum LimitError {
     #[error("principal {principal} may not command satellite {satellite}")]
     Satellite { principal: PrincipalId, satellite: NodeId },
-    #[error("principal {principal} may not log telemetry of satellite {satellite}")]
-    Telemetry { principal: PrincipalId, satellite: NodeId },
     #[error("principal {principal} may sign only {} commands", format!("{class:?}").to_lowercase())]
     Class { principal: PrincipalId, class: CommandClass },
     #[error("principal {principal} expires at {expires_at}, and the order can start later, until {time}")]
@@ -90,14 +88,6 @@ impl Registry {
         }
     }
 
-    /// Fails if `principal` is limited to other satellites, so that its digests could only falsify a capture of `satellite`.
-    pub fn check_telemetry_limits(&self, principal: PrincipalId, satellite: NodeId) -> Result<(), LimitError> {
-        match self.get_principal_limits(principal).and_then(|limits| limits.satellites.as_ref()) {
-            Some(satellites) if !satellites.contains(&satellite) => Err(LimitError::Telemetry { principal, satellite }),
-            _ => Ok(()),
-        }
-    }
-
     pub fn check_principal_expiry(&self, principal: PrincipalId, now: MissionTime) -> Result<(), LimitError> {
         match self.get_principal_limits(principal).and_then(|limits| limits.expires_at) {
             Some(expires_at) if now > expires_at => Err(LimitError::Expired { principal, expires_at }),
@@ -115,7 +105,6 @@ impl Registry {
             self.check_principal_expiry(submission.client, now)?;
             match entry {
                 Entry::Command(command) => self.check_principal_limits(submission.client, &command.order)?,
-                Entry::Telemetry { satellite, .. } => self.check_telemetry_limits(submission.client, *satellite)?,
                 Entry::PlanChange(signed) => self.check_principal_expiry(signed.change.planner, now)?,
                 _ => {}
             }

@@ -62,18 +62,6 @@ fn count_signature_only_on_order_that_starts_by_expiry() {
 }
 
 #[test]
-fn refuse_digest_of_a_satellite_outside_the_limits() {
-    let fleet = create_fleet(OPERATOR, PrincipalLimits { satellites: Some([NodeId(1)].into()), ..Default::default() });
-    let is_admitted = [1, 2].map(|number| {
-        let entries = vec![Entry::Telemetry { satellite: NodeId(number), digest: Hash::default() }];
-        let log = LogId { center: NodeId::FIRST_CENTER, epoch: 0 };
-        let submission = Submission { log, client: OPERATOR, sequence: 0, stream: Default::default(), entries };
-        fleet.genesis.registry.check_submission_limits(&submission, MissionTime::ZERO).is_ok()
-    });
-    assert_eq!(is_admitted, [true, false]);
-}
-
-#[test]
 fn admit_only_governance_from_expired_principal() {
     let expires_at = MissionTime(1_000);
     let fleet = create_fleet(OPERATOR, PrincipalLimits { expires_at: Some(expires_at), ..Default::default() });

@@ -16,13 +16,14 @@ const MAX_INVALID_FRAME_COUNT: usize = 8;
 /// A frame that equals one of this many before it is a copy. The count of a channel repeats after 256.
 const RECENT_FRAME_COUNT: usize = 64;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct VirtualChannel {
     extractor: PacketExtractor,
     recent_frames: VecDeque<Bytes>,
 }
 
 /// The virtual channels of one sending host, whose connections and ports may change within a packet.
+#[derive(Clone)]
 pub(crate) struct FrameDecoder<'a> {
     config: &'a TelemetryFrames,
     channels: BTreeMap<u8, VirtualChannel>,
@@ -108,11 +109,16 @@ impl Splitter for FrameSplitter<'_> {
         arrivals
     }
 
-    /// Ends the stream, and rejects its partial frame.
+    /// Ends the stream, and rejects its partial frame. Its partial packets await the host's next connection, unless that has begun.
     fn reject_buffer(&mut self, rejection: Rejection) -> Vec<Arrival> {
         self.is_broken = true;
         let partial_frame = Some(self.buffer.split().freeze()).filter(|bytes| !bytes.is_empty());
-        Vec::from_iter(partial_frame.map(|bytes| Arrival::Rejected(bytes, rejection)))
+        let mut arrivals = match Rc::get_mut(&mut self.decoder) {
+            Some(decoder) => decoder.get_mut().reject_partial_packets(),
+            None => Vec::new(),
+        };
+        arrivals.extend(partial_frame.map(|bytes| Arrival::Rejected(bytes, rejection)));
+        arrivals
     }
 }
 

@@ -516,9 +516,6 @@ fn check_registry(config: &GateConfig, client: &Client) -> anyhow::Result<()> {
     for satellite in command_targets.chain(config.telemetry_ports.iter().map(|port| port.satellite)) {
         ensure!(registry.has_satellite(satellite), "satellite {satellite} is not in the fleet");
     }
-    for port in &config.telemetry_ports {
-        registry.check_telemetry_limits(principal, port.satellite)?;
-    }
     let max_validity_s = registry.parameters.max_command_validity_ms / 1000;
     for CommandPort { valid_for_s, .. } in &config.command_ports {
         ensure!(

@@ -63,7 +63,13 @@ impl Input {
         let decoders = RefCell::new(BTreeMap::new());
         let get_decoder = |config, source: SocketAddr| {
             let create_decoder = || (Rc::new(RefCell::new(FrameDecoder::new(config))), source);
-            decoders.borrow_mut().entry(source.ip()).or_insert_with(create_decoder).0.clone()
+            let mut decoders = decoders.borrow_mut();
+            let (decoder, _) = decoders.entry(source.ip()).or_insert_with(create_decoder);
+            // An open connection may be a dead one that this one continues, or have another stream.
+            if Rc::strong_count(decoder) > 1 {
+                *decoder = Rc::new(RefCell::clone(decoder));
+            }
+            decoder.clone()
         };
         match self {
             Self::Udp(input) => {
@@ -183,5 +189,34 @@ mod tests {
         let [first, second, last] = [0, 1, 3].map(|index| Arrival::Packet(packets[index].clone().into()));
         let gap = Arrival::Rejected(Bytes::new(), Rejection::MissingFrames { virtual_channel: 0, frame_count: 2 });
         assert_eq!(arrivals.into_inner(), [first, second, gap, last]);
+    }
+
+    #[tokio::test]
+    async fn keep_streams_of_simultaneous_connections_apart() {
+        let config =
+            TelemetryFrames { spacecraft_id: 9, frame_bytes: 64, virtual_channels: vec![0], has_error_control: true };
+        let packets = [1, 2].map(|tag| orbital_protocol::create_telecommand_packet(300, &[tag; 106]).unwrap());
+        let encode_frames = |packet: &Vec<u8>| {
+            TmEncoder::new(TmFormat { frame_bytes: 64, has_error_control: true }, 9, 0, false).push_packet(packet)
+        };
+        let frames = packets.each_ref().map(encode_frames);
+        let input = Input::bind_input(Endpoint::TcpServer(([127, 0, 0, 1], 0).into()), &[]).await.unwrap();
+        let Ok(Endpoint::TcpServer(address)) = input.get_endpoint() else { panic!("expected a server") };
+        let (stop, arrivals) = (CancellationToken::new(), RefCell::new(Vec::new()));
+        let send_frames = async {
+            let mut streams = [TcpStream::connect(address).await.unwrap(), TcpStream::connect(address).await.unwrap()];
+            for (stream_index, frame_index) in [(0, 0), (1, 0), (0, 1), (1, 1)] {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+                streams[stream_index].write_all(&frames[stream_index][frame_index]).await.unwrap();
+            }
+            stop.cancel();
+        };
+        let record_arrival = async |arrival, _| arrivals.borrow_mut().push(arrival);
+        let timeout = Duration::from_secs(60);
+        tokio::join!(
+            send_frames,
+            input.receive_packets(Framing::Frames(&config), timeout, record_arrival, &stop, &|_| {})
+        );
+        assert!(packets.into_iter().all(|packet| arrivals.borrow().contains(&Arrival::Packet(packet.into()))));
     }
 }

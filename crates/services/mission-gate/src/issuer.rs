@@ -81,6 +81,8 @@ impl CommandIssuer<'_> {
         may_be_submitted: bool,
         pending_table: &mut PendingHazardTable,
     ) -> Result<(Vec<(u64, QueuedCommand, IssueResult)>, bool), OutboxError> {
+        // Digests need the route while the disk stalls.
+        self.queue.wait_until_commands_durable().await?;
         let mut route = self.submitter.lock_route().await;
         if may_be_submitted && let Some(result) = self.recover_command(&mut route, &command).await {
             let was_logged = result.is_ok();

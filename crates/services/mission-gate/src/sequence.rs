@@ -30,6 +30,11 @@ const LOOKUP_COMMAND_COUNT: usize = 64;
 /// An operator who cancels a port's commands one by one would otherwise have the rest issued again after each.
 const REPETITION_DELAY: Duration = Duration::from_secs(2);
 
+/// While a center is unread, a command counts as lost only if no read has found it for this long, since a mirror can answer late.
+const LOST_ROUTINE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The same for a command that operators may have approved.
+const LOST_HAZARDOUS_TIMEOUT: Duration = Duration::from_secs(600);
+
 /// Marks a command of an ordered port.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct SequenceMember {
@@ -49,6 +54,8 @@ pub(crate) struct SequenceFollower<'a, L> {
     log_event: &'a dyn Fn(&GateEvent),
     /// By port, since when its repetitions have waited for an unread center.
     wait_starts: RefCell<BTreeMap<String, Instant>>,
+    /// By port, the first command that its reads have missed, and since when.
+    miss_starts: RefCell<BTreeMap<String, (u64, Instant)>>,
 }
 
 impl<'a, L: PortLedger> SequenceFollower<'a, L> {
@@ -58,7 +65,14 @@ impl<'a, L: PortLedger> SequenceFollower<'a, L> {
         report_event: &'a dyn Fn(&GateEvent),
         log_event: &'a dyn Fn(&GateEvent),
     ) -> Self {
-        Self { ledger, queue, report_event, log_event, wait_starts: RefCell::default() }
+        Self {
+            ledger,
+            queue,
+            report_event,
+            log_event,
+            wait_starts: RefCell::default(),
+            miss_starts: RefCell::default(),
+        }
     }
 
     /// Removes each open command from the queue once it has ended, and issues the packets that it blocks again.
@@ -81,6 +95,7 @@ impl<'a, L: PortLedger> SequenceFollower<'a, L> {
         loop {
             let window = self.list_commands(port, |_| true, window_size);
             let lookups = self.read_commands(port, &window).await?;
+            let is_loss_certain = self.record_misses(port, &window, &lookups);
             // The commands before this one are lost or late. Each stays until a later command shows what has become of it.
             let decisive = lookups.iter().enumerate().find_map(|(index, lookup)| {
                 Some((index, lookup.get_view().filter(|view| !is_undecided(view, index))?))
@@ -104,8 +119,7 @@ impl<'a, L: PortLedger> SequenceFollower<'a, L> {
                 }
                 _ if view.progress.is_stopped() && (view.open_members.is_empty() || view.chosen_member.is_some()) => {
                     // An unread command may have blocked this one by giving way to a replacement, which it must then follow.
-                    let is_unread = |lookup: &_| matches!(lookup, CommandLookup::Missing { has_unread_center: true });
-                    if !view.is_cancelled && lookups[..index].iter().any(is_unread) {
+                    if lookups[..index].iter().any(is_unread) && !(view.is_cancelled && is_loss_certain) {
                         return Ok(());
                     }
                     return self.repeat_successors(port, skipped, &window[index], view).await;
@@ -118,6 +132,23 @@ impl<'a, L: PortLedger> SequenceFollower<'a, L> {
             }
             window_size = LOOKUP_COMMAND_COUNT;
         }
+    }
+
+    /// Returns whether the unread ones among the port's oldest `commands` have been missing for long enough.
+    fn record_misses(&self, port: &str, commands: &[OpenCommand], lookups: &[CommandLookup]) -> bool {
+        let mut miss_starts = self.miss_starts.borrow_mut();
+        let missed = commands.iter().zip(lookups).filter(|(_, lookup)| is_unread(lookup)).map(|(command, _)| command);
+        let Some((first_key, _)) = missed.clone().next() else {
+            // A shorter read says nothing about a later command.
+            miss_starts.retain(|other, (key, _)| other != port || commands.last().is_some_and(|(last, _)| last < key));
+            return false;
+        };
+        let (key, start) = miss_starts.entry(port.to_owned()).or_insert((*first_key, Instant::now()));
+        if key != first_key {
+            (*key, *start) = (*first_key, Instant::now());
+        }
+        let is_routine = missed.into_iter().all(|(_, command)| command.order.is_routine_only());
+        start.elapsed() >= if is_routine { LOST_ROUTINE_TIMEOUT } else { LOST_HAZARDOUS_TIMEOUT }
     }
 
     /// Returns up to `max_count` of the port's selected open commands, oldest first.
@@ -201,7 +232,8 @@ impl<'a, L: PortLedger> SequenceFollower<'a, L> {
                     // The later packets must not overtake that member.
                     return Ok(());
                 }
-                obstacles.extend(find_obstacle(command, &lookup, self.ledger.get_time()).map(|cause| (*key, cause)));
+                let obstacle = find_obstacle(command, &lookup, self.ledger.get_time());
+                obstacles.extend(obstacle.map(|cause| (*key, cause)));
             }
         }
         // Operators give up a lost command by cancelling the next one. It must not run later, when its center returns.
@@ -256,6 +288,10 @@ impl<'a, L: PortLedger> SequenceFollower<'a, L> {
             ..*command
         }
     }
+}
+
+fn is_unread(lookup: &CommandLookup) -> bool {
+    matches!(lookup, CommandLookup::Missing { has_unread_center: true })
 }
 
 /// A command behind the oldest one stays after its end, since it links its successors to the earlier ones.

@@ -48,7 +48,7 @@ pub struct TmEncoder {
 }
 
 /// Extracts the packets of one virtual channel.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct PacketExtractor {
     /// `None` before the first frame.
     next_frame_count: Option<u8>,

@@ -313,8 +313,10 @@ impl<'a> Lookup<'a> {
         if !groups.is_empty() {
             self.add_commands(&Vec::from_iter(groups.iter().copied())).await?;
         }
+        // The orders of an earlier gate have no marker.
         let is_repeatable = |report: &&CommandReport| {
-            report.command.order.is_repeatable() && !report.get_terminal_outcome().is_some_and(OutcomeKind::is_start)
+            report.command.order.predecessor.is_some()
+                && !report.get_terminal_outcome().is_some_and(OutcomeKind::is_start)
         };
         let repeatable = ids.iter().filter_map(|id| self.catalog.get_report(*id)).filter(is_repeatable);
         let repetition_keys = Vec::from_iter(repeatable.map(|report| CommandOrder::derive_repetition_key(report.id)));

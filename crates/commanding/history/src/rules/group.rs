@@ -149,6 +149,9 @@ impl SignerContext {
             return Err(CommandRefusal::NotReplaceable(report.id));
         }
         check_not_started(report)?;
+        if let Some(repetition) = report.repeated_as {
+            return Err(CommandRefusal::Repeated { command: report.id, repetition });
+        }
         let first = order.extensions.group.as_ref().and_then(|link| link.first);
         // One operator alone must not raise the revision.
         let approved = report.group.iter().flat_map(|group| &group.orders).filter(|other| other.request.is_authorized);

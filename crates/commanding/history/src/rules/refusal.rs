@@ -39,7 +39,7 @@ pub enum CommandRefusal {
     CancellationRequested { command: CommandId, cancellation: CommandId },
     #[error("too late: the satellite has already reported command {command} as {}", CommandStage::Reported(*kind))]
     Finished { command: CommandId, kind: OutcomeKind },
-    #[error("its mission gate has issued the packet of command {command} again; cancel command {repetition}")]
+    #[error("its mission gate has issued the packet of command {command} again; use command {repetition}")]
     Repeated { command: CommandId, repetition: CommandId },
     #[error(
         "the cancellation of command {command} is logged, but center {center} does not answer, so its mission gate may issue the packet again; repeat the cancellation"

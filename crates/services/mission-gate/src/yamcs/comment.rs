@@ -18,7 +18,7 @@ pub(super) fn find_execution_time(comment: &str) -> Result<Option<TimeArgument>,
     let other_words = Vec::from_iter(comment.split_whitespace().filter(|word| !word.starts_with(EXECUTION_TIME_KEY)));
     if has_misspelled_time(&other_words.join(" ")) {
         return Err(
-            "its comment resembles execute_at=TIME; write that word, or put no time after another `=`".to_owned()
+            "its comment resembles execute_at=TIME; write that word, and no other `+DURATION` or `=TIME`".to_owned()
         );
     }
     let attempt_count = lowercase.match_indices("execute").filter(is_attempt).count();
@@ -29,23 +29,25 @@ pub(super) fn find_execution_time(comment: &str) -> Result<Option<TimeArgument>,
     }
 }
 
-/// Returns whether `text` assigns a time to any key, or has something like the key before a time or `=`.
+/// Returns whether `text` has a relative time, assigns a time to any key, or has something like the key before a time or `=`.
 fn has_misspelled_time(text: &str) -> bool {
     text.char_indices().any(|(offset, character)| {
         let (before, rest) = text.split_at(offset);
         let value = rest.split_whitespace().next().unwrap_or_default().trim_end_matches(|c: char| !c.is_alphanumeric());
         let is_value_start = character == '+' || (character.is_ascii_digit() && !before.ends_with(char::is_numeric));
         let is_time = is_value_start && value.contains(['+', ':']) && parse_time(value).is_ok();
-        (is_time && before.trim_end().ends_with('=')) || ((is_time || character == '=') && ends_with_key(before))
+        (is_time && (character == '+' || before.trim_end().ends_with('=')))
+            || ((is_time || character == '=') && ends_with_key(before))
     })
 }
 
-/// Returns whether the last words of `text` are within `MAX_KEY_DISTANCE` of the key, in their letters.
+/// Returns whether the last words of `text` are within `MAX_KEY_DISTANCE` of the key in their letters, or abbreviate it.
 fn ends_with_key(text: &str) -> bool {
     let mut letters = String::new();
     text.rsplit(|character: char| !character.is_alphabetic()).filter(|word| !word.is_empty()).take(3).any(|word| {
         letters.insert_str(0, &word.to_lowercase());
         compute_edit_distance(letters.as_bytes(), b"executeat") <= MAX_KEY_DISTANCE
+            || (letters.starts_with("exec") && letters.ends_with("at"))
     })
 }
 
@@ -102,6 +104,8 @@ mod tests {
             "execute.at=+12h",
             "exeucte at +12h",
             "excute_at:2031-05-04T12:00:00Z,",
+            "exec_at=12h",
+            "execute after +12h",
             "run_at=2031-05-04T12:00:00Z",
             "execute_at=+1h at=+2h",
         ] {

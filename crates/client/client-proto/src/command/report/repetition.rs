@@ -4,6 +4,7 @@
 //! then looks for a repetition. Both do so at [`CommandReport::get_repetition_center`], so one of the two sees the other.
 
 use crate::{Acknowledgement, Client, ClientError, CommandRefusal, CommandReport, Submitter};
+use orbital_history::GroupOrder;
 use orbital_protocol::*;
 
 impl Client {
@@ -19,12 +20,20 @@ impl Client {
         Ok(report)
     }
 
-    /// Makes the gate's check before the first signature on a repetition, which its operator may give before the gate has.
+    /// Makes the gate's check before the first signature on a repetition, which its operator may give before the gate has. Also
+    /// fails for a replacement of a packet that has a repetition, which its group does not end.
     pub(crate) async fn check_repeated_command(
         &self,
         center: NodeId,
         report: &CommandReport,
     ) -> Result<(), ClientError> {
+        let is_packet = |member: &&GroupOrder| member.get_order().predecessor.is_some();
+        if let Some(member) =
+            report.list_other_members().find(is_packet).filter(|_| report.command.order.get_group_id().is_some())
+            && let Some(repetition) = self.get_command_report(center, member.get_id()).await?.repeated_as
+        {
+            return Err(CommandRefusal::Repeated { command: member.get_id(), repetition }.into());
+        }
         let Some(id) = report.command.order.get_repeated_id().filter(|_| report.signers.is_empty()) else {
             return Ok(());
         };
