@@ -176,12 +176,12 @@ impl CommandGroup {
 }
 
 impl CommandReport {
-    /// Checks that its group leaves an order with a group link anything to approve.
+    /// Checks that its group leaves the order anything to approve.
     pub(super) fn check_group_approvability(&self, now: MissionTime) -> Result<(), CommandRefusal> {
         let order = &self.command.order;
-        let Some(group) = self.group.as_ref().filter(|_| order.extensions.group.is_some()) else { return Ok(()) };
         self.check_group_link(order)?;
         check_not_started(self)?;
+        let Some(group) = self.group.as_ref().filter(|_| order.extensions.group.is_some()) else { return Ok(()) };
         if let Some(decision) = group.find_last_decision()
             && order.get_group_role() != GroupRole::Alternative
             && decision.get_id() != self.id

@@ -406,3 +406,14 @@ fn name_replacement_in_selection_and_approve_the_request_after_it_has_ended() {
     ledger.log_outcome(&replacement, OutcomeKind::Cancelled);
     assert_eq!(draft_selection(&ledger, APPROVER, &original, true), Ok((SignatureEffect::SelectNone, selection)));
 }
+
+#[test]
+fn refuse_approval_of_first_command_once_its_replacement_has_run() {
+    let mut ledger = Ledger::new();
+    let original = ledger.create_order(BURN_APID);
+    ledger.log_order(HOME, &original, &[OPERATOR]);
+    let replacement = log_member(&mut ledger, &original, false, &[OPERATOR, APPROVER]);
+    assert_eq!(check_approval(&ledger, &original), Ok(()));
+    ledger.log_outcome(&replacement, OutcomeKind::Executed);
+    assert_eq!(check_approval(&ledger, &original), Err("too-late"));
+}
