@@ -38,7 +38,7 @@ paths:
       summary: Where the console starts an OIDC login.
       security: []
       responses:
-        "200": { description: "`oidc` has `authorization_endpoint` and `client_id`, or is null.", content: { application/json: { schema: { type: object, required: [oidc] } } } }
+        "200": { description: "`oidc` has `authorization_endpoint`, `client_id` and `scope`, or is null.", content: { application/json: { schema: { type: object, required: [oidc] } } } }
         default: { $ref: "#/components/responses/Error" }
     post:
       operationId: redeemLogin
@@ -787,6 +787,7 @@ components:
         leaf_hash: { $ref: "#/components/schemas/Hash", description: Of the entry at `location`. It selects the branch of a proof. }
         deliveries: { type: array, items: { type: object, required: [command, event, time] } }
         outcomes: { type: array, items: { type: object, required: [command, center, satellite, kind, time] } }
+        outcome_locations: { type: array, description: The entries with those outcomes., items: { type: object, required: [log, index] } }
         replaced_key_outcomes:
           type: array
           description: Signed only with a key that had been replaced when they were logged. They set no stage.

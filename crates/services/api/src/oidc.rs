@@ -44,6 +44,24 @@ struct Metadata {
     authorization_endpoint: String,
     token_endpoint: String,
     jwks_uri: String,
+    #[serde(default)]
+    scopes_supported: Vec<String>,
+    /// Empty means `client_secret_basic`.
+    #[serde(default)]
+    token_endpoint_auth_methods_supported: Vec<String>,
+}
+
+impl Metadata {
+    /// Some providers send a claim only for the scope of its name.
+    fn format_scope(&self, allowed_claims: &[(String, String)]) -> String {
+        let mut scopes = vec!["openid", "email", "profile"];
+        for (name, _) in allowed_claims {
+            if self.scopes_supported.contains(name) && !scopes.contains(&name.as_str()) {
+                scopes.push(name);
+            }
+        }
+        scopes.join(" ")
+    }
 }
 
 struct Discovery {
@@ -88,30 +106,48 @@ impl OidcProvider {
         &self.options.client_id
     }
 
-    pub async fn fetch_authorization_endpoint(&self) -> ApiResult<String> {
-        Ok(self.get_discovery(|_| true).await?.metadata.authorization_endpoint.clone())
+    /// Also returns the scope to request there.
+    pub async fn fetch_authorization_endpoint(&self) -> ApiResult<(String, String)> {
+        let metadata = &self.get_discovery(|_| true).await?.metadata;
+        Ok((metadata.authorization_endpoint.clone(), metadata.format_scope(&self.options.allowed_claims)))
     }
 
     /// Returns the ID token for an authorization `code` (RFC 6749, section 4.1.3, and RFC 7636).
     pub async fn redeem_code(&self, code: &str, code_verifier: &str, redirect_uri: &str) -> ApiResult<String> {
         let _permit =
             self.login_permits.try_acquire().map_err(|_| ApiError::from_temporary_failure("too many logins"))?;
-        let OidcOptions { client_id, client_secret, .. } = &self.options;
-        let fields = [("grant_type", "authorization_code"), ("code", code), ("code_verifier", code_verifier)];
-        let body = form_urlencoded::Serializer::new(String::new())
-            .extend_pairs(fields)
-            .extend_pairs([("redirect_uri", redirect_uri), ("client_id", client_id)])
-            .finish();
-        let mut request = self.http.post(&self.get_discovery(|_| true).await?.metadata.token_endpoint);
-        if let Some(secret) = client_secret {
-            let encode_text = |text: &str| String::from_iter(form_urlencoded::byte_serialize(text.as_bytes()));
-            request = request.basic_auth(encode_text(client_id), Some(encode_text(secret)));
-        }
-        let request = request.header("content-type", "application/x-www-form-urlencoded").body(body);
+        let fields = [("code", code), ("code_verifier", code_verifier), ("redirect_uri", redirect_uri)];
+        let request = self.create_token_request(&self.get_discovery(|_| true).await?.metadata, fields);
         let answer: Value = fetch_json(request).await.map_err(convert_provider_error)?;
-        let create_error =
-            || ApiError::from_unauthorized(format!("the OIDC provider refused the login: {}", answer["error"]));
+        let create_error = || {
+            let description = answer.get("error_description").map_or(String::new(), |text| format!(", {text}"));
+            ApiError::from_unauthorized(format!(
+                "the OIDC provider refused the login: {}{description}",
+                answer["error"]
+            ))
+        };
         answer["id_token"].as_str().map(String::from).ok_or_else(create_error)
+    }
+
+    /// RFC 6749, section 2.3: a request authenticates its client in only one way.
+    fn create_token_request(&self, metadata: &Metadata, fields: [(&str, &str); 3]) -> RequestBuilder {
+        let OidcOptions { client_id, client_secret, .. } = &self.options;
+        let is_supported =
+            |method: &str| metadata.token_endpoint_auth_methods_supported.iter().any(|name| name == method);
+        let mut body = form_urlencoded::Serializer::new(String::new());
+        body.append_pair("grant_type", "authorization_code").extend_pairs(fields);
+        let mut request = self.http.post(&metadata.token_endpoint);
+        match client_secret {
+            Some(secret) if is_supported("client_secret_basic") || !is_supported("client_secret_post") => {
+                let encode_text = |text: &str| String::from_iter(form_urlencoded::byte_serialize(text.as_bytes()));
+                request = request.basic_auth(encode_text(client_id), Some(encode_text(secret)));
+            }
+            secret => {
+                body.append_pair("client_id", client_id)
+                    .extend_pairs(secret.iter().map(|secret| ("client_secret", secret)));
+            }
+        }
+        request.header("content-type", "application/x-www-form-urlencoded").body(body.finish())
     }
 
     /// Follows OpenID Connect Core 1.0, section 3.1.3.7.
@@ -134,7 +170,14 @@ impl OidcProvider {
         }
         let name = claims["email"].as_str().or(claims["sub"].as_str()).unwrap_or_default().to_owned();
         if !self.options.allowed_claims.iter().any(|(name, value)| has_claim(&claims, name, value)) {
-            return Err(ApiError::from_unauthorized(format!("{name} has none of the claims that --oidc-allow names")));
+            let is_own_address =
+                |(claim, value): &(String, String)| claim == "email" && value.eq_ignore_ascii_case(&name);
+            let cause = if self.options.allowed_claims.iter().any(is_own_address) {
+                "is allowed, but the token's email_verified is not true"
+            } else {
+                "has none of the claims that --oidc-allow names"
+            };
+            return Err(ApiError::from_unauthorized(format!("{name} {cause}")));
         }
         Ok(OidcReader { name, expiry_unix_s: claims["exp"].as_f64().unwrap_or_default() as u64 })
     }
@@ -164,23 +207,39 @@ impl OidcProvider {
             return Err(format!("its issuer is `{}`, expected `{issuer}`", metadata.issuer));
         }
         parse_url(&metadata.authorization_endpoint).and(parse_url(&metadata.token_endpoint))?;
-        let key_set: Value = fetch_json(self.http.get(parse_url(&metadata.jwks_uri)?)).await?;
-        // A set may hold keys of unknown types. A published symmetric key would let anyone sign.
-        let decode_key = |value: &Value| {
-            let key = Jwk::deserialize(value).ok()?;
-            let decoding_key = DecodingKey::from_jwk(&key).ok().filter(|key| key.family() != AlgorithmFamily::Hmac)?;
-            Some((key.common.key_id, decoding_key))
-        };
-        let keys = key_set["keys"].as_array().into_iter().flatten().filter_map(decode_key).collect();
+        let keys = decode_keys(&fetch_json(self.http.get(parse_url(&metadata.jwks_uri)?)).await?)?;
         Ok(Discovery { metadata, keys, fetch_time: Instant::now() })
     }
 }
 
-/// A claim may be a list, as that of groups is. Some providers let their users enter any address.
+/// Fails for an error in JSON, which must not replace the known keys.
+fn decode_keys(key_set: &Value) -> Result<Vec<(Option<String>, DecodingKey)>, String> {
+    // A set may hold keys of unknown types. A published symmetric key would let anyone sign.
+    let decode_key = |value: &Value| {
+        let key = Jwk::deserialize(value).ok()?;
+        let decoding_key = DecodingKey::from_jwk(&key).ok().filter(|key| key.family() != AlgorithmFamily::Hmac)?;
+        Some((key.common.key_id, decoding_key))
+    };
+    let keys = key_set["keys"].as_array().ok_or_else(|| format!("its key set is {:.200}", key_set.to_string()))?;
+    Ok(keys.iter().filter_map(decode_key).collect())
+}
+
+/// A claim may be a list, as that of groups is, and `name` a path such as `realm_access.roles`. Some providers let their
+/// users enter any address.
 fn has_claim(claims: &Value, name: &str, expected: &str) -> bool {
-    let claim = &claims[name];
+    let claim = claims.get(name).unwrap_or_else(|| name.split('.').fold(claims, |value, member| &value[member]));
     let values = claim.as_array().map_or(std::slice::from_ref(claim), Vec::as_slice);
-    values.iter().any(|value| value == expected) && (name != "email" || claims["email_verified"] == true)
+    let is_expected = |value: &Value| match value {
+        Value::String(text) if name == "email" => {
+            text.eq_ignore_ascii_case(expected) && has_claim(claims, "email_verified", "true")
+        }
+        Value::String(text) => text == expected,
+        Value::Bool(_) | Value::Number(_) => {
+            name != "email" && expected.parse::<Value>().is_ok_and(|other| other == *value)
+        }
+        _ => false,
+    };
+    values.iter().any(is_expected)
 }
 
 fn parse_url(text: &str) -> Result<Url, String> {
@@ -220,6 +279,54 @@ mod tests {
         assert!(!has_claim(&claims, "email", "a@example.org") && !has_claim(&claims, "absent", "null"));
         claims["email_verified"] = true.into();
         assert!(has_claim(&claims, "email", "a@example.org"));
+    }
+
+    #[test]
+    fn match_scalars_nested_claims_and_addresses_in_any_case() {
+        let claims = serde_json::json!({
+            "admin": true, "realm": {"roles": ["flight"]}, "a.b": 7, "email": "A@example.org", "email_verified": "true",
+        });
+        for (name, value) in [("admin", "true"), ("realm.roles", "flight"), ("a.b", "7"), ("email", "a@example.org")] {
+            assert!(has_claim(&claims, name, value), "{name}");
+        }
+        assert!(!has_claim(&claims, "admin", "false") && !has_claim(&claims, "realm.roles.x", "flight"));
+    }
+
+    #[test]
+    fn take_no_error_for_an_empty_key_set() {
+        assert!(decode_keys(&serde_json::json!({"error": "unavailable"})).is_err());
+        assert!(decode_keys(&serde_json::json!({"keys": []})).is_ok());
+    }
+
+    fn create_metadata(method: &str) -> Metadata {
+        let url = "http://127.0.0.1:9";
+        let metadata = serde_json::json!({
+            "issuer": url, "authorization_endpoint": url, "token_endpoint": url, "jwks_uri": url,
+            "scopes_supported": ["email", "groups"], "token_endpoint_auth_methods_supported": [method],
+        });
+        Metadata::deserialize(metadata).unwrap()
+    }
+
+    #[test]
+    fn request_scope_of_each_allowed_claim_that_has_one() {
+        let allowed_claims = ["groups", "groups", "email", "roles"].map(|name| (name.to_owned(), String::new()));
+        assert_eq!(create_metadata("none").format_scope(&allowed_claims), "openid email profile groups");
+    }
+
+    #[test]
+    fn authenticate_client_in_one_supported_way() {
+        let issuer = "http://127.0.0.1:9".into();
+        let options =
+            OidcOptions { issuer, client_id: "a".into(), client_secret: Some("b".into()), allowed_claims: Vec::new() };
+        let provider = OidcProvider::new(options).unwrap();
+        for (method, is_in_body) in [("client_secret_basic", false), ("client_secret_post", true)] {
+            let request = provider.create_token_request(&create_metadata(method), [("code", "c"); 3]).build().unwrap();
+            let body = String::from_utf8_lossy(request.body().unwrap().as_bytes().unwrap());
+            assert_eq!(
+                (body.contains("client_"), request.headers().contains_key("authorization")),
+                (is_in_body, !is_in_body)
+            );
+        }
     }
 
     #[test]

@@ -10,6 +10,7 @@ const LOGIN_STORAGE_KEY = "orbital-login";
 interface Provider {
   authorization_endpoint: string;
   client_id: string;
+  scope: string;
 }
 
 interface PendingLogin {
@@ -32,7 +33,7 @@ async function startLogin(provider: Provider): Promise<void> {
   const url = new URL(provider.authorization_endpoint);
   const parameters = {
     response_type: "code",
-    scope: "openid email profile",
+    scope: provider.scope,
     client_id: provider.client_id,
     redirect_uri: getRedirectUri(),
     state: login.state,

@@ -77,8 +77,10 @@ fn find_provider(state: &ServerState) -> ApiResult<&OidcProvider> {
 
 pub(super) async fn get_login(State(state): SharedState) -> ApiResult<Json<Value>> {
     let Ok(provider) = find_provider(&state) else { return Ok(Json(json!({"oidc": null}))) };
-    let endpoint = provider.fetch_authorization_endpoint().await?;
-    Ok(Json(json!({"oidc": {"authorization_endpoint": endpoint, "client_id": provider.get_client_id()}})))
+    let (endpoint, scope) = provider.fetch_authorization_endpoint().await?;
+    Ok(Json(
+        json!({"oidc": {"authorization_endpoint": endpoint, "client_id": provider.get_client_id(), "scope": scope}}),
+    ))
 }
 
 #[derive(Deserialize)]
