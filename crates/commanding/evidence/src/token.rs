@@ -127,12 +127,14 @@ pub(crate) fn select_digest_algorithm(identifier: AnyRef<'_>) -> anyhow::Result<
     }
 }
 
-/// Section 2.4.2 allows fractions of a second, which X.509's parsers reject.
+/// Section 2.4.2 allows fractions of a second, which X.509's parsers reject. They are rounded up to a nanosecond.
 fn parse_generalized_time(value: AnyRef<'_>) -> anyhow::Result<Timestamp> {
     let text = str::from_utf8(get_value(value, Tag::GeneralizedTime)?)?;
     let (date, time) =
         text.split_at_checked(8).filter(|_| text.len() >= 15 && text.ends_with('Z')).context("a time is not in UTC")?;
-    Ok(format!("{date}T{time}").parse()?)
+    let truncated = orbital_contact_plan::truncate_fraction(time);
+    let timestamp: Timestamp = format!("{date}T{truncated}").parse()?;
+    Ok(timestamp.checked_add(SignedDuration::from_nanos((truncated != time).into()))?)
 }
 
 fn parse_accuracy(value: AnyRef<'_>) -> anyhow::Result<SignedDuration> {

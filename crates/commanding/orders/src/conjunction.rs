@@ -14,6 +14,9 @@ pub struct Conjunction {
     pub tca: Timestamp,
     pub miss_distance_m: f64,
     pub collision_probability: Option<f64>,
+    /// The text of a `COLLISION_PROBABILITY` that is no number from 0 to 1.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unreadable_probability: Option<String>,
     pub object_names: Vec<String>,
 }
 
@@ -43,12 +46,16 @@ impl Conjunction {
         };
         let require_field = |keyword| find_field(keyword)?.ok_or_else(|| format!("{keyword} is missing"));
         let probability = find_field("COLLISION_PROBABILITY")?;
+        // Fortran writes a D for the exponent.
+        let number = probability.and_then(|field| field.value.replace(['D', 'd'], "e").parse().ok());
+        let collision_probability = number.filter(|value| (0.0..=1.0).contains(value));
         Ok(Self {
             tca: orbital_contact_plan::parse_timestamp(&require_field("TCA")?.value)?,
             miss_distance_m: require_field("MISS_DISTANCE")?.parse_meters()?,
-            collision_probability: probability
-                .and_then(|field| field.value.parse().ok())
-                .filter(|value| (0.0..=1.0).contains(value)),
+            collision_probability,
+            unreadable_probability: probability
+                .filter(|_| collision_probability.is_none())
+                .map(|field| field.value.clone()),
             object_names: list_fields("OBJECT_NAME").take(2).map(|field| field.value.clone()).collect(),
         })
     }
@@ -105,6 +112,9 @@ impl fmt::Display for Conjunction {
         if let Some(probability) = self.collision_probability {
             write!(formatter, ", collision probability {probability:e}")?;
         }
+        if let Some(text) = &self.unreadable_probability {
+            write!(formatter, ", collision probability UNREADABLE: {}", quote_text(&format!("{text:.40}")))?;
+        }
         if let [first, second] = &self.object_names[..] {
             write!(formatter, ", between {} and {}", quote_text(first), quote_text(second))?;
         }
@@ -149,6 +159,16 @@ mod tests {
         ] {
             let message = Conjunction::parse_file(text.as_bytes()).unwrap().unwrap_err();
             assert!(message.contains(expected), "{message}");
+        }
+    }
+
+    #[test]
+    fn show_every_stated_probability() {
+        for (value, expected) in
+            [("4.5D-03", "probability 4.5e-3"), ("0,45", "UNREADABLE: \"0,45\""), ("1.2", "UNREADABLE")]
+        {
+            let text = Conjunction::parse_file(KVN.replace("4.5E-03", value).as_bytes()).unwrap().unwrap().to_string();
+            assert!(text.contains(expected), "{text}");
         }
     }
 

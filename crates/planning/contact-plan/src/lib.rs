@@ -62,7 +62,7 @@ pub use plan::{Contact, ContactPlan, PlanError, UNLIMITED_RATE};
 pub use repetition::Repetition;
 pub use sites::{Site, Sites};
 pub use time_zone::{StatedZone, TableZones};
-pub use timestamp::{parse_timestamp, parse_utc_timestamp};
+pub use timestamp::{parse_timestamp, parse_utc_timestamp, truncate_fraction};
 pub use topology::{NodeTimes, Topology};
 pub use usability::UnusablePlan;
 pub use utc::{UtcScale, format_duration};

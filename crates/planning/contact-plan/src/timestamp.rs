@@ -1,6 +1,7 @@
 //! The notations of UTC in pass lists and orbit messages.
 
 use jiff::{Timestamp, civil::DateTime, tz::Offset};
+use std::borrow::Cow;
 
 /// ION, spreadsheets, the day-of-year codes of CCSDS 301.0 and of station schedules, and the reports of STK and GMAT.
 const FORMATS: [&str; 11] = [
@@ -18,9 +19,11 @@ const FORMATS: [&str; 11] = [
 ];
 /// An earlier year is an abbreviation, or the day of a date in another order.
 const MIN_YEAR: i16 = 1000;
+const MAX_FRACTION_DIGIT_COUNT: usize = 9;
 
 /// Parses a date and a time of day. A text without an offset is UTC.
 pub fn parse_timestamp(text: &str) -> Result<Timestamp, String> {
+    let text = &*truncate_fraction(text);
     if let Ok(timestamp) = text.parse() {
         return Ok(timestamp);
     }
@@ -39,7 +42,33 @@ pub fn parse_timestamp(text: &str) -> Result<Timestamp, String> {
         })
 }
 
+/// Removes the digits below a nanosecond, which CCSDS 502.0 and RFC 3161 allow and the parsers refuse.
+pub fn truncate_fraction(text: &str) -> Cow<'_, str> {
+    let Some((seconds, fraction)) = text.rsplit_once('.') else { return text.into() };
+    let suffix = fraction.trim_start_matches(|character: char| character.is_ascii_digit());
+    if fraction.len() - suffix.len() <= MAX_FRACTION_DIGIT_COUNT {
+        return text.into();
+    }
+    format!("{seconds}.{}{suffix}", &fraction[..MAX_FRACTION_DIGIT_COUNT]).into()
+}
+
 /// Does what [`parse_timestamp`] does, and returns Unix seconds.
 pub fn parse_utc_timestamp(text: &str) -> Result<i64, String> {
     parse_timestamp(text).map(|timestamp| timestamp.as_second())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ignore_digits_below_a_nanosecond() {
+        for text in [
+            "2031-05-04T12:00:00.123456789012",
+            "2031-124T12:00:00.1234567890Z",
+            "2031-05-04T13:00:00.1234567891+01:00",
+        ] {
+            assert_eq!(parse_timestamp(text), Ok("2031-05-04T12:00:00.123456789Z".parse().unwrap()));
+        }
+    }
 }
