@@ -1,5 +1,6 @@
 //! Chooses validators for a pipeline, and resolves what one validator's word cannot: conflicts, refusals and epochs.
 
+use super::candidates::Candidates;
 use super::connection::{AdaptiveTimeout, ConnectionEnd, SubmitConnection, ValidatorLink};
 use super::pipeline::Position;
 use super::{SharedState, SubmissionLookup};
@@ -11,7 +12,7 @@ use futures::{FutureExt, StreamExt, select_biased};
 use orbital_protocol::ledger::Refusal;
 use orbital_protocol::{Ed25519PublicKey, LogId, NodeId, PrincipalId, RootSnapshot};
 use rand::seq::SliceRandom;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,7 +22,7 @@ const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);
 /// What a pipeline knows about its way to a center.
 pub(crate) struct Route {
     /// Indexes of the center's validators, in the order in which to try them.
-    candidates: VecDeque<usize>,
+    candidates: Candidates,
     timeout: AdaptiveTimeout,
     idle_link: Option<ValidatorLink>,
 }
@@ -35,7 +36,7 @@ impl Route {
         candidates.shuffle(&mut *client.get_session().0.random.lock());
         candidates.sort_by_key(|index| *index != home_index);
         let timeout = AdaptiveTimeout::new(client.get_timeouts().failover);
-        Self { candidates: candidates.into(), timeout, idle_link: None }
+        Self { candidates: Candidates::new(candidates.into()), timeout, idle_link: None }
     }
 }
 
@@ -109,6 +110,7 @@ impl<'a> Driver<'a> {
             if shared.is_relay || !matches!(end, ConnectionEnd::Slow) {
                 break end;
             }
+            candidates.record_end(false);
             // The slow validator stays in use until the next one has accepted a connection.
             let dial = Self::connect_validator(shared, candidates, timeout.get_timeout());
             link = select_biased! {
@@ -116,6 +118,7 @@ impl<'a> Driver<'a> {
                 next_link = dial.fuse() => next_link.inspect_err(|_| shared.pipeline.lock().detach_connection())?,
             };
         };
+        candidates.record_end(matches!(end, ConnectionEnd::Failed(_) | ConnectionEnd::Refused { .. }));
         let slot = &slots[link.index];
         let key = link.channel.key;
         let error = match &end {
@@ -210,20 +213,18 @@ impl<'a> Driver<'a> {
     /// Dials the next validator, and further ones while none has answered.
     async fn connect_validator(
         shared: &SharedState,
-        candidates: &mut VecDeque<usize>,
+        candidates: &mut Candidates,
         hedge_delay: Duration,
     ) -> Result<ValidatorLink, ClientError> {
         let client = &shared.client;
         let slots = client.get_session().get_slots(shared.center)?;
-        let is_slow = |index: &usize| client.get_session().is_slow(shared.center, *index);
-        candidates.make_contiguous().sort_by_cached_key(is_slow);
+        candidates.prefer_fast(|index| client.get_session().is_slow(shared.center, index));
         let awaits_receipts = !shared.is_relay && shared.pipeline.lock().get_first_signed().is_some();
         let mut dials = FuturesUnordered::new();
         let mut errors = Vec::new();
         while errors.len() < slots.len() {
             if dials.len() + errors.len() < slots.len() {
-                let index = candidates[0];
-                candidates.rotate_left(1);
+                let index = candidates.take_next();
                 dials.push(async move { (index, client.dial_validator(slots[index].address, awaits_receipts).await) });
             }
             let timeout = if dials.len() + errors.len() < slots.len() { hedge_delay } else { Duration::MAX };

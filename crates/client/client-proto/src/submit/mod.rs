@@ -5,6 +5,7 @@
 //! its result is proven. `pipeline` has that state, `connection` runs it against one validator, and `driver` chooses
 //! validators and handles epochs. `relay` uses the same three for a submission that arrives signed.
 
+mod candidates;
 mod connection;
 mod driver;
 mod lookup;
