@@ -195,6 +195,7 @@ Each entry says who found the bug, its cause, the fix, the test and the cost. Th
 - [A target discarded every command of a pass, behind a cancellation that it had already applied](bug-barrier-misses-ended-cancellation.md)
 - [Blocked commands filled the gate's reserve, and holds came too late](bug-blocked-commands-fill-gate-reserve.md)
 - [A burn overtook its cancellation in a pass that was cut](bug-burn-overtakes-cancellation.md)
+- [A campaign that Python refused for a conflict was released in part](bug-campaign-approved-in-part.md)
 - [Late steps of a campaign kept its first steps out of the gateways](bug-campaign-exceeds-gateway-quota.md)
 - [`cancel` printed `cancelled`, and another burn fired](bug-cancel-omits-open-commands.md)
 - [A quota separated a command from its cancellation](bug-cancellation-beyond-quota.md)
@@ -211,7 +212,9 @@ Each entry says who found the bug, its cause, the fix, the test and the cost. Th
 - [Over 8 MiB of open commands put validators into a redial loop](bug-command-backlog-redial-loop.md)
 - [A command overtook a cancellation that its validator had deferred](bug-command-overtakes-deferred-cancellation.md)
 - [Two commands expired although a pass could have delivered them](bug-commands-expire-under-load.md)
+- [Restarted validators confirmed their cancellations without the newest one](bug-confirmation-precedes-receipt.md)
 - [Without a WAN, a restarted gateway never sent a countersignature](bug-countersignature-never-leaves.md)
+- [A countersignature changed the order of two burns](bug-countersignature-reorders-queue.md)
 - [Only a command's own center delivered it](bug-dead-center-commands.md)
 - [A superseded burn ran although its replacement had arrived in time](bug-decision-is-late.md)
 - [A node that lacked the newest head dropped cancellations](bug-deferred-cancellation-is-dropped.md)
@@ -220,14 +223,17 @@ Each entry says who found the bug, its cause, the fix, the test and the cost. Th
 - [An earlier image rejected a cancellation whose key was replaced](bug-earlier-gate-rejects-replaced-key.md)
 - [The images of ended loads blocked every upload for 30 days](bug-ended-loads-exhaust-upload-share.md)
 - [A change of validators deleted commands on board](bug-epoch-end-drops-queued-commands.md)
+- [A fallback to a96668e5 lost an image above 1 MiB](bug-fallback-loses-large-image.md)
 - [A full outcome chain kept out a recovery command](bug-full-chain-blocks-recovery-command.md)
 - [A satellite's full store starved an urgent burn, and showed in no status](bug-full-satellite-store.md)
 - [A full gate ignored commands in silence](bug-gate-ignores-commands-beyond-quota.md)
+- [A paused gateway sent a cancelled burn again](bug-gateway-pause-detection-removed.md)
 - [A burn and its replacement both ran after two starts from an old disk](bug-group-runs-twice-after-old-disks.md)
 - [Cancelled campaigns filled the gate of an earlier image](bug-held-cancellations-fill-earlier-gate.md)
 - [An acknowledged image was lost with one gateway's disk](bug-image-has-one-copy.md)
 - [Timed software loads were missed while they read as on time](bug-image-order-ignores-passes.md)
 - [The order of images made timed software loads miss](bug-image-order-starves-timed-load.md)
+- [A burn on board whose entry was lost had no conflicts, and was voided in silence](bug-index-omits-copies.md)
 - [A campaign's step 100 days after its predecessor never ran](bug-late-campaign-step.md)
 - [Principals that were limited to routine commands ended a burn](bug-limited-principals-end-burn.md)
 - [A burn waited for a predecessor whose record was lost](bug-lost-predecessor.md)
@@ -239,7 +245,9 @@ Each entry says who found the bug, its cause, the fix, the test and the cost. Th
 - [A gateway that resumed after a full disk sent a cancelled burn](bug-paused-gateway-sends-cancelled-burn.md)
 - [A predecessor started a cancelled burn before its cancellation arrived](bug-predecessor-overtakes-cancellation.md)
 - [One unreadable outcome hid the others of a request](bug-read-error-drops-requested-outcomes.md)
+- [A validator that reconnected sent a burn ahead of its cancellation](bug-reconnection-sends-burn-first.md)
 - [A stored recovery command ran at any restart](bug-recovery-command-after-restart.md)
+- [A refused booking was booked later, or stayed `requested`](bug-refusal-is-forgotten.md)
 - [A rejoining satellite reported no hold](bug-rejoin-reports-no-hold.md)
 - [A rejoin from an old disk voided confirmed and new commands](bug-rejoin-voids-confirmed-burn.md)
 - [After a satellite's key rotation, a validator's restart reopened executed commands](bug-rekey-reopens-commands.md)
@@ -333,6 +341,8 @@ Each entry says who found the bug, its cause, the fix, the test and the cost. Th
 - [A command that had run awaited `capacity` or its uplink](bug-run-reads-as-unsent.md)
 - [A command that had run read as waiting or failed](bug-run-reads-as-waiting.md)
 - [The earliest start of a successor was too early, or too late](bug-runnable-time-of-successor.md)
+- [A stage goes back if its command was signed while an operation was pending](bug-stage-goes-back-under-pending-operation.md)
+- [`command images` listed the earlier of two loads](bug-status-lists-earlier-image.md)
 - [A command's status missed a pending operation that voids it](bug-status-misses-pending-operations.md)
 - [`command status` read 100% for a command whose campaign could not be approved](bug-status-omits-blocked-campaign.md)
 - [The burn of a stopped center had no alert](bug-stopped-center-has-no-alert.md)
@@ -431,10 +441,12 @@ Each entry says who found the bug, its cause, the fix, the test and the cost. Th
 - [Satellites that started directly on data of 10e8ad4 all rejoined](bug-fast-lock-at-start.md)
 - [`enable-format` ignored a pending launch](bug-format-ignores-pending-launch.md)
 - [A full gateway hid pending operations from `draft` and `submit`](bug-full-gateway-hides-operations.md)
+- [A gateway dropped the logged success of a retired satellite](bug-gateway-drops-retired-success.md)
 - [New governance keys voided a pending retirement](bug-governance-keys-overtake-waiting-operation.md)
 - [Valid operations could end governance for good](bug-governance-lockout.md)
 - [After a gateway host's power loss, its validators did not reconnect](bug-half-open-connection.md)
 - [One satellite with a high number halted the root](bug-high-satellite-number.md)
+- [`host install` skipped a satellite's data](bug-install-skips-mount-point.md)
 - [`--keep-commands` voided burns](bug-kept-commands-voided.md)
 - [New governance keys dropped a pending revocation](bug-key-replacement-drops-revocation.md)
 - [An operation that exceeded a pass halted the root and all commands](bug-message-exceeds-pass.md)
@@ -442,6 +454,7 @@ Each entry says who found the bug, its cause, the fix, the test and the cost. Th
 - [Without a WAN, a replacement of the governance keys lost revocations](bug-new-governance-keys-lose-operations.md)
 - [An operation made a voided burn valid again without consent](bug-operation-revives-command.md)
 - [`--override-locks` did not resume the root](bug-override-ends-with-certificate.md)
+- [The upgrade could not load the satellite image](bug-oversized-satellite-image.md)
 - [A satellite proved a key that it had destroyed](bug-proof-of-destroyed-key.md)
 - [A readmission can halt the root, and its remedy could revert a final block](bug-readmission-halts-root.md)
 - [A readmission orphaned an executed burn whose certificate the validators held](bug-readmission-ignores-validators.md)
@@ -449,6 +462,7 @@ Each entry says who found the bug, its cause, the fix, the test and the cost. Th
 - [Histories and drafts never ended under steady traffic](bug-reads-chase-growing-log.md)
 - [A corrected hazard table kept the recovery rule of a pending one](bug-recovery-rule-kept.md)
 - [A satellite renamed the file of `node.next_key`](bug-renamed-next-key-file.md)
+- [A wrong PIN reached the token many times](bug-repeated-pin.md)
 - [A repeated `governance submit` of an applied operation failed](bug-repeated-submit-fails.md)
 - [A repeated `submit` denied a pending operation](bug-repeated-submit.md)
 - [A restart made a center accept a revoked key again](bug-restart-forgets-relayed-revocation.md)
@@ -458,6 +472,7 @@ Each entry says who found the bug, its cause, the fix, the test and the cost. Th
 - [A pending operation undid a retirement](bug-retirement-undone.md)
 - [A retirement without a WAN could not finish, and then blocked key rotations](bug-retirement-without-wan.md)
 - [A gateway that returned flooded its passes for six hours](bug-returning-gateway-floods.md)
+- [Revoking a principal by name revoked its successor](bug-revocation-hits-successor.md)
 - [The root halts after `block_window` is lowered during a backlog](bug-root-halts-on-slow-uplinks.md)
 - [A rotation could reopen a center whose retirement was in an unread log](bug-rotation-ignores-unread-retirement.md)
 - [A satellite dropped the only anchor of a fork's first branch](bug-satellite-drops-forked-anchor.md)
@@ -469,6 +484,7 @@ Each entry says who found the bug, its cause, the fix, the test and the cost. Th
 - [Without a WAN, two retirements left one open log](bug-two-closings-leave-one-center.md)
 - [A fork's tail could stay contested for good](bug-undecided-tail.md)
 - [Endorsers were not what operators intended](bug-unintended-endorsers.md)
+- [An unproven governance entry read as absent, and a repeated page never ended a lookup](bug-unproven-governance-page.md)
 - [`replace-validators` shrank a center in silence](bug-validator-count.md)
 - [A satellite withheld votes from a gateway that had just restarted](bug-votes-withheld-from-restarted-gateway.md)
 - [Sixteen waiting rekeyings blocked governance](bug-waiting-operations-fill-pool.md)
@@ -493,6 +509,7 @@ Each entry says who found the bug, its cause, the fix, the test and the cost. Th
 - [Many planners ended the service's lease](bug-many-planners-end-lease.md)
 - [A new planner removed confirmed passes](bug-new-planner-evicts-changes.md)
 - [Several OEMs in one file were misread in silence](bug-oem-messages-conflict.md)
+- [Times with ten fractional digits were refused, and a CDM's probability was dropped](bug-orbit-data-digits-and-probability.md)
 - [A new base plan voided a declared outage without a message](bug-outage-voided-silently.md)
 - [The planner left whole days without passes](bug-plan-gaps-not-renewed.md)
 - [Plan changes restated passes that nobody had edited](bug-plan-restatement.md)
@@ -556,6 +573,7 @@ Each entry says who found the bug, its cause, the fix, the test and the cost. Th
 - [A sequence of over 257 commands aborted the server, or made a burn read 0%](bug-long-sequence-aborts-server.md)
 - [The mission gate acted on its saved root head](bug-mission-gate-stale-head.md)
 - [The mission gate lost digests, telecommands and telemetry without a count](bug-mission-gate-uncounted-losses.md)
+- [Readers could not sign in at common OIDC providers](bug-oidc-providers-refused.md)
 - [A mission gate did not restart on a full disk](bug-outbox-fails-to-open-on-full-disk.md)
 - [An outbox refused a large batch for ever](bug-outbox-large-batch.md)
 - [An outbox released an entry on the leaf of another process](bug-outbox-shared-key.md)
@@ -565,11 +583,13 @@ Each entry says who found the bug, its cause, the fix, the test and the cost. Th
 - [Python could neither read nor cancel a command of a losing branch](bug-python-misses-orphaned-command.md)
 - [Python could not read UTF-16 files](bug-python-refuses-utf-16.md)
 - [Python ran a command on another satellite, with another value, or in part](bug-python-sends-other-command.md)
+- [Python could not read the status of a command whose outcome had left the search index](bug-python-status-needs-search.md)
 - [Python's `wait_until_ruled` raised during an outage](bug-python-wait-ends-in-outage.md)
 - [During a fork, a range read ended at the anchor](bug-range-ends-at-contested-entries.md)
 - [A range read skipped final entries at a change of validators](bug-range-read-skips-end-of-epoch.md)
 - [A refusal was final although the submission could still commit](bug-refusal-after-role-change.md)
 - [Issues that logged nothing used up a satellite's capacity for a day](bug-refused-issue-reserves-capacity.md)
+- [A `relog` from a second profile can copy entries twice](bug-relog-repeats-copies.md)
 - [Requeued digests follow later ones](bug-requeued-digests-out-of-order.md)
 - [A restarted server dropped a proven culprit](bug-restart-drops-culprit.md)
 - [A revoked token worked again after a restart of the server](bug-revoked-token-returns.md)
@@ -582,6 +602,7 @@ Each entry says who found the bug, its cause, the fix, the test and the cost. Th
 - [A mission gate kept its operator from cancelling a burn](bug-shared-key-starves-cancellation.md)
 - [Equal entries of two processes became one if their stream tags collided](bug-stream-tag-collision.md)
 - [A submission failed with `not-found` during `close-epoch`](bug-submission-not-found-at-closing.md)
+- [One isolated validator stalled a submitter, and a sequence conflict read as unknown](bug-submitter-returns-to-failed-validator.md)
 - [A subscription never leaves a partly lost or withheld epoch](bug-subscription-stops-at-unreadable-epoch.md)
 - [A campaign table read `86.400` as 86.4 seconds](bug-table-time-is-ambiguous.md)
 - [A crash left forwarded telemetry without a digest](bug-telemetry-forwarded-without-digest.md)

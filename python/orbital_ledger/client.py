@@ -516,7 +516,8 @@ class Client:
         replaced_key_kind = None
         if kind is not None:
             try:
-                self._verify_outcome({"command": command_id, "satellite": order["satellite"], "kind": kind})
+                expected = {"command": command_id, "satellite": order["satellite"], "kind": kind}
+                self._verify_outcome(expected, report["outcome_locations"])
             except ReplacedKeyError:
                 kind, replaced_key_kind = None, kind
         return CommandStatus(
@@ -540,8 +541,15 @@ class Client:
     def _get_reader(self, center: int) -> LogReader:
         return self._reader if center == self.center else LogReader(self._transport, self.verifier, center)
 
-    def _verify_outcome(self, expected: Json) -> None:
-        """Find the signed outcome that the server reports. Any center may have logged it."""
+    def _verify_outcome(self, expected: Json, locations: list[Json]) -> None:
+        """Find the signed outcome that the server reports. If `locations` fail, any center may have a copy."""
+        for location in reversed(locations):
+            position = Position(location["log"]["epoch"], location["index"])
+            with contextlib.suppress(ApiError, ReplacedKeyError):
+                entry = self._get_reader(location["log"]["center"]).get_entry(position)
+                if any(expected.items() <= outcome.items() for outcome in _list_outcomes(entry)):
+                    self.verifier.verify_outcome(entry, expected["command"])
+                    return
         failures, key_error = [], None
         overview = self.get_overview()
         centers = [item["center"] for item in overview["centers"] + overview.get("retired_centers", [])]

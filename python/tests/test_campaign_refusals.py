@@ -50,8 +50,9 @@ def test_reserve_no_capacity_for_refused_campaign(private_deployment, tmp_path):
     packet = BURN[:4] + (3999).to_bytes(2) + bytes(4000)
 
     def issue_campaign(satellites):
-        path = write_campaign(tmp_path / "timed.toml", satellites, 120, packet)
-        path.write_text(path.read_text().replace("[[step]]", '[[step]]\nexecute_at = "T+101800s"'))
+        steps = (f'[[step]]\npacket = "{packet.hex()}"\nexecute_at = "T+{101_800 + index}s"\n' for index in range(120))
+        path = tmp_path / "timed.toml"
+        path.write_text(f'name = "test"\nsatellites = "{satellites}"\n' + "".join(steps))
         return private_deployment.run_orbital("campaign", "issue", path, "--as", "operator-2", check=False)
 
     for _ in range(3):

@@ -21,7 +21,7 @@ fn create_subject(
         _ => ForecastSubject::from_request(&order.request),
     };
     subject.decision_deadline = group.find_decision_deadline(decision);
-    subject.are_rivals_unsent = !group.has_sent_rival(decision);
+    subject.unsent_rival_deadline = group.find_unsent_rival_deadline(decision);
     subject
 }
 

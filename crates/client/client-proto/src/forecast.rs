@@ -94,8 +94,8 @@ pub(crate) struct ForecastSubject {
     status: Option<CommandStatus>,
     /// See [`orbital_history::CommandGroup::find_decision_deadline`].
     pub decision_deadline: Option<MissionTime>,
-    /// Whether no command that its decision ends has been sent. None can then start before the target's next contact.
-    pub are_rivals_unsent: bool,
+    /// See [`orbital_history::CommandGroup::find_unsent_rival_deadline`]. Those start no earlier than the target's next contact.
+    pub unsent_rival_deadline: Option<MissionTime>,
 }
 
 impl ForecastSubject {
@@ -110,7 +110,7 @@ impl ForecastSubject {
             evidence: StatusEvidence::default(),
             status: None,
             decision_deadline: None,
-            are_rivals_unsent: false,
+            unsent_rival_deadline: None,
         }
     }
 
@@ -131,7 +131,7 @@ impl ForecastSubject {
         let group = report.group.as_ref().filter(|_| report.outcomes.is_empty() || !is_ready_on_board);
         Self {
             decision_deadline: group.and_then(|group| group.find_decision_deadline(&command.order)),
-            are_rivals_unsent: group.is_some_and(|group| !group.has_sent_rival(&command.order)),
+            unsent_rival_deadline: group.and_then(|group| group.find_unsent_rival_deadline(&command.order)),
             ..subject
         }
     }
@@ -284,11 +284,13 @@ impl Client {
         let absent_count =
             self.count_absent_endorsers(registry, &reports, has_draft.then_some(&gateways.link_reports)).await;
         subjects.extend(other_subjects);
-        for subject in subjects.iter_mut().filter(|subject| subject.are_rivals_unsent) {
+        for subject in subjects.iter_mut().filter(|subject| subject.unsent_rival_deadline.is_some()) {
             let mut contacts = plan.get_contacts().iter();
             let next = contacts.find(|contact| contact.receiver == subject.order.satellite && contact.end > now);
             let arrival = next.map_or(now, |contact| contact.start.max(now));
-            subject.decision_deadline = subject.decision_deadline.map(|deadline| deadline.max(arrival));
+            if Some(arrival) <= subject.unsent_rival_deadline {
+                subject.decision_deadline = subject.decision_deadline.map(|deadline| deadline.max(arrival));
+            }
         }
         let subjects = sort_topologically(subjects, |subject| (subject.id, &subject.order));
         let is_draft_voided = |subject: &ForecastSubject| {

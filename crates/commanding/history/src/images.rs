@@ -21,7 +21,8 @@ pub struct SoftwareLoad {
     #[serde(rename = "time_ms")]
     pub time: MissionTime,
     #[serde(skip)]
-    issued_at: MissionTime,
+    /// Orders the loads of equal `time`, such as those of one downlink: the signed time of the outcome, or else that of the issue.
+    tie_breaker: MissionTime,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -73,13 +74,13 @@ impl SoftwareLoad {
             image,
             outcome,
             time: time.min(logged_at).max(report.issued_at),
-            issued_at: report.issued_at,
+            tie_breaker: if outcome.is_some() { time } else { report.issued_at },
         })
     }
 
     /// Removes from the `loads` of one satellite each that precedes the last success, and sorts the others by time.
     pub fn remove_superseded(loads: &mut Vec<Self>) {
-        loads.sort_by_key(|load| (load.time, !load.is_success(), load.issued_at, load.command));
+        loads.sort_by_key(|load| (load.time, !load.is_success(), load.tie_breaker, load.command));
         loads.drain(..loads.iter().rposition(Self::is_success).unwrap_or(0));
     }
 

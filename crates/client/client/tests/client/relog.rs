@@ -196,3 +196,22 @@ async fn report_a_fork_whose_second_branch_no_holder_lists() {
     assert!(fixture.relog_entries().await.is_empty());
     assert_eq!(fixture.list_copies(), create_entries(0..6));
 }
+
+/// Open bug: `journal/bug-relog-repeats-copies.md`.
+#[tokio::test]
+#[should_panic(expected = "the entries have a second copy")]
+async fn copy_each_entry_once_although_the_first_key_has_logged_much_since() {
+    let mut fixture = Fixture::close_log(MockFleet::start_fleet(), Vec::new());
+    fixture.append_submission(0, 0..3, OPERATOR);
+    assert!(fixture.relog_entries().await.is_empty());
+    let submitter = fixture.fleet.create_client(OPERATOR).open_submitter(OTHER_CENTER);
+    let submit_action = |_| submitter.submit_entries(vec![Entry::OperatorAction { bytes: b"note".to_vec() }]);
+    for _ in 0..41 {
+        for receipt in Vec::from_iter((0..100).map(submit_action)) {
+            receipt.await.unwrap();
+        }
+    }
+    fixture.directory = tempfile::tempdir().unwrap();
+    fixture.relog_entries().await;
+    assert_eq!(fixture.list_copies(), create_entries(0..3), "the entries have a second copy");
+}

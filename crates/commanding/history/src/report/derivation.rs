@@ -136,6 +136,7 @@ impl CommandReport {
             repeated_as: None,
             deliveries,
             outcomes,
+            outcome_locations: statements.authentic.iter().map(|entry| entry.location).collect(),
             replaced_key_outcomes,
             generated_keys: list_generated_keys(keys, &statements.authentic, copy.command.order.satellite, id),
             held_boot: holding_boots.last().copied(),

@@ -141,14 +141,18 @@ impl CommandGroup {
         self.orders.iter().filter(move |order| order.choice == Some(member) && order.request.is_authorized)
     }
 
-    /// Returns whether a log shows an uplink or an outcome of a member that `decision` would end.
-    pub fn has_sent_rival(&self, decision: &CommandOrder) -> bool {
+    /// If no log shows an uplink or an outcome of a member that `decision` would end, returns the first of their last start times.
+    pub fn find_unsent_rival_deadline(&self, decision: &CommandOrder) -> Option<MissionTime> {
         let chosen =
             if let CommandAction::Select { choice } = decision.action { choice } else { Some(decision.compute_id()) };
-        let is_unsent = |member: &GroupOrder| {
-            matches!(member.request.stage, CommandStage::AwaitingRoot | CommandStage::AwaitingUplink)
+        let get_deadline = |member: &GroupOrder| {
+            let is_unsent = matches!(member.request.stage, CommandStage::AwaitingRoot | CommandStage::AwaitingUplink);
+            is_unsent.then(|| member.get_order().get_start_deadline())
         };
-        self.list_members().any(|member| member.is_open() && Some(member.get_id()) != chosen && !is_unsent(member))
+        self.list_members()
+            .filter(|member| member.is_open() && Some(member.get_id()) != chosen)
+            .map(get_deadline)
+            .min()?
     }
 
     /// Returns the time by which `decision` must take effect: the first start time of another member that runs without it.

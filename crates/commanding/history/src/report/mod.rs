@@ -67,6 +67,8 @@ pub struct CommandReport {
     pub deliveries: Vec<Delivery>,
     /// Verified against the target's key. The last one determines the stage.
     pub outcomes: Vec<Outcome>,
+    /// The entries with those outcomes, in order of logging.
+    pub outcome_locations: Vec<EntryLocation>,
     /// Signed only with a key that had been replaced when they were logged, and not confirmed by the target's hash chain.
     /// They may be forged, and set no stage.
     pub replaced_key_outcomes: Vec<Outcome>,

@@ -99,3 +99,16 @@ fn use_archived_load_until_satellite_loses_its_disk() {
     let installed = find_image(&state);
     assert_eq!((installed.image, installed.unknown_cause, installed.last_load), (None, Some(LostDisk), Some(load)));
 }
+
+#[test]
+fn order_loads_of_one_downlink_by_the_clock_of_their_satellite() {
+    let mut ledger = Ledger::new();
+    let loads = [1, 2].map(|size| log_load(&mut ledger, size));
+    let downlink_time = ledger.now;
+    for (load, lead_ms) in loads.iter().rev().zip([1_800_000, 1_800_001]) {
+        let outcome = Outcome { time: downlink_time.add_ms(lead_ms), ..ledger.create_outcome(load, Executed) };
+        ledger.now = downlink_time;
+        ledger.log_link(ChainEvent::Outcome { outcome, copy: None });
+    }
+    assert_eq!(get_image_size(&ledger), Ok(1));
+}

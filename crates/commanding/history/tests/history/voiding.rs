@@ -329,3 +329,15 @@ fn allow_no_forecast_after_new_approval_while_target_may_hold_voided_copy() {
         assert_eq!(ledger.find_obstacle(&burn, ledger.now), is_sent_before.then_some(Obstacle::VoidedCopySent));
     }
 }
+
+/// Open bug: `journal/bug-stage-goes-back-under-pending-operation.md`. The approval is logged after the rotation, which
+/// takes effect later.
+#[test]
+#[should_panic(expected = "the stage has gone back")]
+fn keep_stage_of_burn_that_is_approved_during_a_key_rotation() {
+    let mut ledger = Ledger::new();
+    let key = ledger.fleet.create_signer(KeyOwner::Principal(PrincipalId(50))).get_ed25519_key();
+    ledger.apply_governance(change_approver(&ledger, |principal| principal.key = key));
+    let burn = ledger.log_burn(HOME);
+    assert_ne!(ledger.create_report(&burn).stage, AwaitingApproval, "the stage has gone back");
+}
