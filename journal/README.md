@@ -193,6 +193,7 @@ Each entry says who found the bug, its cause, the fix, the test and the cost. Th
 - [A validator sent one operator's burns out of ledger order](bug-approvers-reorder-burns.md)
 - [A backlog that was due within 12 hours preceded an urgent command](bug-backlog-precedes-urgent-command.md)
 - [A target discarded every command of a pass, behind a cancellation that it had already applied](bug-barrier-misses-ended-cancellation.md)
+- [An image could fill a satellite's disk for good](bug-blob-fills-disk.md)
 - [Blocked commands filled the gate's reserve, and holds came too late](bug-blocked-commands-fill-gate-reserve.md)
 - [A burn overtook its cancellation in a pass that was cut](bug-burn-overtakes-cancellation.md)
 - [A campaign that Python refused for a conflict was released in part](bug-campaign-approved-in-part.md)
@@ -253,6 +254,7 @@ Each entry says who found the bug, its cause, the fix, the test and the cost. Th
 - [After a satellite's key rotation, a validator's restart reopened executed commands](bug-rekey-reopens-commands.md)
 - [A second `campaign cancel` logged nothing, and the burn ran](bug-repeated-campaign-cancellation.md)
 - [A restart during a rejoin, or a second rejoin, voided a confirmed burn](bug-repeated-rejoin-voids-confirmed-burn.md)
+- [An unapproved burn could be approved after its replacement had run](bug-replaced-burn-asks-for-approval.md)
 - [Replaced validators that still ran repeated executed commands](bug-replaced-validators-repeat-commands.md)
 - [A replacement dropped the predecessor or the stage of its burn](bug-replacement-drops-predecessor.md)
 - [A replacement with a retired satellite's number ran that satellite's burns](bug-replacement-satellite-runs-old-burns.md)
