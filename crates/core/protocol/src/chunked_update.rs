@@ -102,13 +102,20 @@ struct SupplierShare {
 pub struct ChunkStore<Supplier> {
     chunks: BTreeMap<ChunkId, StateChunk>,
     shares: BTreeMap<Supplier, SupplierShare>,
+    max_bytes: usize,
     /// The chunks of the node's own state, and its position.
     own_chunks: Option<(HeadPosition, BTreeMap<ChunkId, StateChunk>)>,
 }
 
 impl<Supplier> Default for ChunkStore<Supplier> {
     fn default() -> Self {
-        Self { chunks: BTreeMap::new(), shares: BTreeMap::new(), own_chunks: None }
+        Self::with_limit(MAX_STORED_BYTES)
+    }
+}
+
+impl<Supplier> ChunkStore<Supplier> {
+    pub fn with_limit(max_bytes: usize) -> Self {
+        Self { chunks: BTreeMap::new(), shares: BTreeMap::new(), max_bytes, own_chunks: None }
     }
 }
 
@@ -126,7 +133,7 @@ impl<Supplier: Ord> ChunkStore<Supplier> {
             share.chunk_ids.push_back(id);
             share.byte_count += compute_weight(chunk);
         }
-        while self.shares.values().map(|share| share.byte_count).sum::<usize>() > MAX_STORED_BYTES {
+        while self.shares.values().map(|share| share.byte_count).sum::<usize>() > self.max_bytes {
             let share = self.shares.values_mut().max_by_key(|share| share.byte_count).expect("the store is full");
             let oldest = share.chunk_ids.pop_front().and_then(|id| self.chunks.remove(&id));
             share.byte_count -= compute_weight(&oldest.expect("each chunk is in exactly one share"));

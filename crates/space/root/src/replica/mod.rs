@@ -150,9 +150,11 @@ pub struct Replica {
     early_items: VecDeque<Item>,
     /// Verified committee changes that precede the jump to their head, in ascending order of epoch.
     early_handovers: Vec<Handover>,
-    /// The chunks of the next jump and the parts of large messages, from any number of passes. All unauthenticated peers are one supplier.
+    /// The chunks of the next jump, from any number of passes. All unauthenticated peers are one supplier.
     chunk_store: ChunkStore<Option<NodeId>>,
     unauthenticated_transfer: Option<IncomingTransfer>,
+    /// The same for the parts of large messages, which outlast a jump.
+    part_store: ChunkStore<Option<NodeId>>,
     unauthenticated_parts: Option<IncomingParts>,
 
     sessions: BTreeMap<NodeId, Session>,
@@ -234,6 +236,7 @@ impl Replica {
             early_handovers: Vec::new(),
             chunk_store: ChunkStore::default(),
             unauthenticated_transfer: None,
+            part_store: ChunkStore::with_limit(parts::MAX_STORED_PART_BYTES),
             unauthenticated_parts: None,
             sessions: BTreeMap::new(),
             revision: 0,

@@ -11,6 +11,8 @@ use std::collections::BTreeSet;
 
 /// The limit of the link layer on a whole message.
 const MAX_JOINED_BYTES: usize = 1 << 20;
+/// Holds several unfinished messages of any size.
+pub(super) const MAX_STORED_PART_BYTES: usize = 4 * MAX_JOINED_BYTES;
 /// Every part but the last has at least 1 KiB.
 const MAX_PART_COUNT: usize = 1024;
 
@@ -35,7 +37,7 @@ impl Replica {
         let mut session = peer.map(|peer| self.sessions.entry(peer).or_default());
         let incoming = match &message {
             Message::PartList(ids) if ids.len() <= MAX_PART_COUNT => {
-                let missing_ids = ids.iter().copied().filter(|id| !self.chunk_store.contains_chunk(id));
+                let missing_ids = ids.iter().copied().filter(|id| !self.part_store.contains_chunk(id));
                 let incoming = IncomingParts { ids: ids.clone(), missing_ids: BTreeSet::from_iter(missing_ids) };
                 session.iter_mut().for_each(|session| session.part_request = Some(incoming.create_request()));
                 let slot = session.map_or(&mut self.unauthenticated_parts, |session| &mut session.incoming_parts);
@@ -43,7 +45,7 @@ impl Replica {
                 slot
             }
             Message::Part(part) => {
-                let Some(id) = self.chunk_store.insert_chunk(peer, part) else { return Some(message) };
+                let Some(id) = self.part_store.insert_chunk(peer, part) else { return Some(message) };
                 let slot = session.map_or(&mut self.unauthenticated_parts, |session| &mut session.incoming_parts);
                 slot.as_mut()?.missing_ids.remove(&id);
                 slot
@@ -56,7 +58,7 @@ impl Replica {
         };
         let ids = incoming.take_if(|incoming| incoming.missing_ids.is_empty())?.ids;
         // Another peer may have completed the same message meanwhile.
-        let bytes = self.chunk_store.take_content(&ids, MAX_JOINED_BYTES)?;
+        let bytes = self.part_store.take_content(&ids, MAX_JOINED_BYTES)?;
         Some(codec::decode(&bytes).unwrap_or(message))
     }
 }

@@ -244,7 +244,7 @@ impl Replica {
         if !self.needs_reports() {
             let mut items = if self.is_view_empty() { self.list_claims() } else { Vec::new() };
             items.extend(self.list_due_items(now));
-            return Some(Block::build(&self.context, self.tree.get_tip(), self.view, items));
+            return Some(self.limit_operations(Block::build(&self.context, self.tree.get_tip(), self.view, items)));
         }
         let base = self.get_justified_base();
         let base_certificate = match &self.prepare_certificate {
@@ -261,6 +261,26 @@ impl Replica {
         // The items of the abandoned blocks return to the pool once this block is the tip, and fill the next one.
         let block = Block::build(&self.context, parent, self.view, readmission);
         Some(Block { justification: Some(Box::new(justification)), ..block })
+    }
+
+    /// Before format 5 a block must fit one pass, so operations that are large together go into separate blocks.
+    fn limit_operations(&self, block: Block) -> Block {
+        if self.get_final_state().registry.get_format() >= FleetFormat::V5 {
+            return block;
+        }
+        let mut byte_count = 0;
+        let items = Vec::from_iter(block.items.iter().filter(|item| {
+            if !matches!(item, Item::Governance(_) | Item::ConfirmedGovernance(..)) {
+                return true;
+            }
+            let is_first = byte_count == 0;
+            byte_count += codec::get_encoded_size(*item);
+            is_first || byte_count <= MAX_CHUNK_BYTES
+        }));
+        if items.len() == block.items.len() {
+            return block;
+        }
+        Block::build(&self.context, self.tree.get_tip(), self.view, items.into_iter().cloned())
     }
 
     fn create_heartbeat(&self, now: MissionTime, source: Proposer, silent_proposers: Vec<Proposer>) -> Heartbeat {

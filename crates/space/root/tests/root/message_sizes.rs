@@ -85,3 +85,41 @@ fn finalize_an_operation_that_exceeds_every_pass() {
     });
     assert!(network.replicas.values().all(|replica| replica.get_status().invalid_message_count == 0));
 }
+
+fn create_large_operation(forge: &Forge, drafted_unix_ms: u64) -> Item {
+    let create_rule = |index: u64| RoutineRule {
+        apid: 16,
+        offset: 0,
+        pattern: codec::hash_value("test", &(drafted_unix_ms, index)).0[..16].to_vec(),
+    };
+    let table = HazardTable { routine: (0..1_400).map(create_rule).collect() };
+    let actions = vec![GovernanceAction::SetHazardTable { table }];
+    Item::Governance(forge.fleet.sign_queued_governance(0, drafted_unix_ms, actions).into())
+}
+
+#[test]
+fn keep_the_parts_of_a_message_across_a_jump() {
+    let forge = Forge::new(&create_spec(4, 2, LockRule::Unlock));
+    let parts = split_encoding(&Message::Item(create_large_operation(&forge, 1)));
+    let list = Message::PartList(parts.iter().map(StateChunk::compute_id).collect());
+    let mut satellite = forge.start_voter(StoredState::Provisioned);
+    deliver(&mut satellite, list.clone());
+    parts[1..].iter().for_each(|part| deliver(&mut satellite, Message::Part(part.clone())));
+    deliver(&mut satellite, forge.create_jump(&forge.build_child(&forge.get_genesis_block(), 1, 0), &[2, 3, 4]));
+    assert_eq!(satellite.get_final_height(), 1);
+    deliver(&mut satellite, list);
+    deliver(&mut satellite, Message::Part(parts[0].clone()));
+    assert_eq!(satellite.list_pending_operations().count(), 1);
+}
+
+#[test]
+fn propose_large_operations_in_separate_blocks_before_format_5() {
+    for (format, expected_item_count) in [(FleetFormat::V4, 1), (FleetFormat::V5, 3)] {
+        let forge = Forge::new(&FleetSpec { format, ..FleetSpec::new(4, 3) });
+        let mut gateway = forge.start_node(GATEWAYS[0], StoredState::Provisioned);
+        (1..=3).for_each(|time| assert!(gateway.submit_item(MissionTime::ZERO, create_large_operation(&forge, time))));
+        let proposal = gateway.build_sequencer_proposal(MissionTime::from_seconds(60));
+        let Some(Proposal::Block(block)) = proposal else { panic!("format {format}: expected a block") };
+        assert_eq!(block.items.len(), expected_item_count, "format {format}");
+    }
+}
