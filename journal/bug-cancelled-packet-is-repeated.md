@@ -22,6 +22,6 @@ routine-only mark, tells clients that a gate may repeat an order.
 Orders of 9ba1fb51 that are not routine-only have no marker, and one ran after its cancellation. A lookup now seeks repetitions for every packet with a predecessor. Until that exists, the cancellation of such an order that is blocked still fails as too late.
 
 **Cost.** A repetition takes two entries and two lookups, and starts 2 s later. A status of an open packet takes one more request per center. Validators of 9ba1fb51 index no repetition, so until they are upgraded a
-cancellation finds none, as before. The Python client and the console do not check that the deciding center has their cancellation.
+cancellation finds none. Before format 5, `command cancel` therefore confirms none of a blocked packet. The Python client and the console do not check that the deciding center has their cancellation.
 
 **Tests.** `run_each_uncancelled_packet_once_and_in_order` models a port against approvals, cancellations, replacements, expiries, restarts and unread centers. `stop_packet_under_any_of_its_identifiers` runs real processes.

@@ -15,7 +15,8 @@ unapproved timed burn, a lost disk, a lost command or an unread center, and an e
 **What the model found** in the first version: removing an ended command from the middle of a port cut its successors off from the earlier ones, so a later repetition reordered them; a replacement was left behind a
 predecessor that the port had forgotten; and a command that an unread replacement had blocked was repeated at once.
 
-**A precaution.** One read can miss a command whose center is down, if its mirror answers late. A command therefore counts as lost only after 10 s of such reads, or 10 minutes if it is hazardous.
+**A regression,** found by a second tester (a model): without a WAN, cancelling the next packet during an outage of a burn's center made the gate cancel the burn. A command now counts as lost only after 10 s of reads that
+miss it, and a hazardous one only once its log has ended. The model asserts that the gate cancels no burn.
 
 **What remains.** A command that expires on its way may have run, so its successor still waits until it is cancelled. If ports with open commands are split between two gates or merged into one, only one queue is resumed.
 

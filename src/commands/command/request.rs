@@ -6,7 +6,7 @@ use super::{CommandView, TrackArguments};
 use crate::commands::client_session::{ClientSession, describe_unread_status};
 use anyhow::{Context, ensure};
 use orbital_client::{ClientError, CommandRefusal, CommandStage};
-use orbital_protocol::{CommandId, OutcomeKind, Role};
+use orbital_protocol::{CommandId, FleetFormat, OutcomeKind, Role};
 
 /// `is_single`: an identifier that is also that of a campaign means only its last command.
 pub async fn cancel_command(
@@ -45,6 +45,12 @@ pub async fn cancel_command(
     let is_stopped = report.is_blocked_packet()
         && (fetch_newest_report(id).await)
             .is_ok_and(|newest| newest.is_blocked_packet() && newest.has_had_cancellation());
+    // Only format 5 shows that every validator lists repetitions.
+    ensure!(
+        !is_stopped || session.client.get_session().get_head().state.registry.get_format() >= FleetFormat::V5,
+        "cancellation {cancellation} is logged, so the mission gate issues the packet of command {id} no more; but before format 5 \
+         the validators may not list an earlier repetition, so look for `replaces` in the gate's output"
+    );
     let mut stage = match is_stopped {
         true => CommandStage::Reported(OutcomeKind::Executed),
         false => follow_request(session, cancellation, wait, &instruction).await.with_context(describe_failure)?,

@@ -101,3 +101,40 @@ impl CommandView {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use orbital_fixtures::TestFleet;
+    use orbital_history::{CommandCatalog, FleetKeys, LoggedEntry};
+    use orbital_protocol::*;
+
+    #[test]
+    fn repeat_no_successor_of_a_command_that_may_have_succeeded() {
+        use OutcomeKind::*;
+        let fleet = TestFleet::create_stand_in(&FleetSpec::new(4, 1));
+        let order = TestFleet::create_order(NodeId(1), HOUSEKEEPING_APID, 0);
+        let command = fleet.sign_command(order.clone(), &[FleetSpec::FIRST_OPERATOR]);
+        let leaf = TestFleet::create_leaf(MissionTime::ZERO, Entry::Command(Box::new(command)));
+        let location = EntryLocation { log: TestFleet::LOG, index: 0 };
+        let mut catalog = CommandCatalog::default();
+        catalog.add_entry(LoggedEntry { location, status: EntryStatus::GroundFinal, leaf });
+        let registries = RegistryHistory::reconstruct(&fleet.context, &fleet.genesis, &fleet.genesis.registry, []);
+        let keys = FleetKeys { verifier: &fleet.create_verifier(), registries: &registries };
+        let mut report = catalog.create_report(keys, order.compute_id()).unwrap();
+        let state = &fleet.genesis.create_snapshot().state;
+        assert_eq!(Progress::from_report(&report, state, order.not_before), Progress::Open);
+        assert_eq!(Progress::from_report(&report, state, order.not_after.add_ms(2 * EXPIRY_DELAY_MS)), Progress::Ended);
+        for (kinds, expected) in [
+            (&[Executed, Forwarded][..], Progress::Succeeded),
+            (&[EffectUnknown, WrongIncarnation], Progress::Ended),
+            (&[Failed, Expired, Cancelled, Unauthorized], Progress::Unsuccessful),
+            (&[PredecessorFailed], Progress::Blocked),
+        ] {
+            for &kind in kinds {
+                (report.stage, report.is_terminal) = (CommandStage::Reported(kind), true);
+                assert_eq!(Progress::from_report(&report, state, order.not_before), expected, "{kind:?}");
+            }
+        }
+    }
+}

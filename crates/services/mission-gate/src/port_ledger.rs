@@ -26,6 +26,8 @@ impl CommandLookup {
 pub(crate) trait PortLedger {
     fn get_time(&self) -> MissionTime;
 
+    fn is_log_open(&self, log: LogId) -> bool;
+
     fn create_repetition(&self, order: &CommandOrder) -> CommandOrder;
 
     /// Returns the class of the packet, and whether the gate gives the order a signature.
@@ -56,6 +58,10 @@ pub(crate) struct ClientLedger<'a> {
 impl PortLedger for ClientLedger<'_> {
     fn get_time(&self) -> MissionTime {
         self.clock.get_time()
+    }
+
+    fn is_log_open(&self, log: LogId) -> bool {
+        self.client.get_session().is_log_open(log)
     }
 
     fn create_repetition(&self, order: &CommandOrder) -> CommandOrder {

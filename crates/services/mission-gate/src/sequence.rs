@@ -31,9 +31,7 @@ const LOOKUP_COMMAND_COUNT: usize = 64;
 const REPETITION_DELAY: Duration = Duration::from_secs(2);
 
 /// While a center is unread, a command counts as lost only if no read has found it for this long, since a mirror can answer late.
-const LOST_ROUTINE_TIMEOUT: Duration = Duration::from_secs(10);
-/// The same for a command that operators may have approved.
-const LOST_HAZARDOUS_TIMEOUT: Duration = Duration::from_secs(600);
+const LOST_COMMAND_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Marks a command of an ordered port.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -147,8 +145,10 @@ impl<'a, L: PortLedger> SequenceFollower<'a, L> {
         if key != first_key {
             (*key, *start) = (*first_key, Instant::now());
         }
-        let is_routine = missed.into_iter().all(|(_, command)| command.order.is_routine_only());
-        start.elapsed() >= if is_routine { LOST_ROUTINE_TIMEOUT } else { LOST_HAZARDOUS_TIMEOUT }
+        // A burn may be approved and on board, so only the end of its log shows that it is lost.
+        let may_be_lost =
+            |(_, command): &OpenCommand| command.order.is_routine_only() || !self.ledger.is_log_open(command.log);
+        start.elapsed() >= LOST_COMMAND_TIMEOUT && missed.into_iter().all(may_be_lost)
     }
 
     /// Returns up to `max_count` of the port's selected open commands, oldest first.

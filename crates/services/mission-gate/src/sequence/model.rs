@@ -324,6 +324,10 @@ impl ModelLedger {
 }
 
 impl PortLedger for ModelLedger {
+    fn is_log_open(&self, _: LogId) -> bool {
+        true
+    }
+
     fn get_time(&self) -> MissionTime {
         self.0.borrow().get_time()
     }
@@ -355,7 +359,9 @@ impl PortLedger for ModelLedger {
     async fn cancel_orders(&self, center: NodeId, orders: &[CommandOrder]) -> anyhow::Result<()> {
         let cancel_orders = |world: &mut World| {
             for order in orders {
-                world.commands.get_mut(&order.compute_id()).unwrap().is_cancelled = true;
+                let command = world.commands.get_mut(&order.compute_id()).unwrap();
+                assert!(order.is_routine_only() || order.get_repeated_id().is_some(), "the gate has cancelled a burn");
+                command.is_cancelled = true;
             }
         };
         self.call_center(center, cancel_orders).await
