@@ -4,7 +4,7 @@
 
 **Cause.** `submit` relied on proposers taking new keys last. They skip an operation that waits for readiness or for the end of a dispute.
 
-**Fix.** `submit` refuses new keys while a pending operation changes the satellites or the finality, unless `--void-committee-changes` accepts its loss.
+**Fix.** `submit` refuses new keys while a pending operation changes the satellites or the finality, unless `--void-operations` accepts its loss. A second tester found that keys with a revocation, or with a change of a voter, also overtake a backlog of 16, because they have another quota. That is refused likewise.
 
 **Considered.** If the root held the keys back, whoever has the leaked ones could block their replacement with an operation that waits for good.
 

@@ -334,6 +334,8 @@ fn find_the_pending_operations_that_a_full_gateway_does_not_hold() {
         };
         assert!(wait_until(Duration::from_secs(60), is_refused), "{file} is accepted");
     };
+    cluster.draft_and_sign("urgent.json", &[replacement, "revoke-principal 4"]);
+    wait_for_refusal("urgent.json", "--void-operations");
     cluster.draft_and_sign("late.json", &[replacement]);
     get_stdout(cluster.run_client("governance submit late.json"));
     wait_for_pending_count(&cluster, 17);

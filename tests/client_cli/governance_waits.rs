@@ -41,14 +41,16 @@ fn list_and_protect_a_rekeying_that_waits() {
     assert_eq!(cluster.run_json("governance satellites")["satellites"][0]["pending_change"], "new-key");
     assert_refusal(cluster.run_client("governance submit retire.json"), "could undo this retirement");
 
+    submit_actions(&cluster, "later.json", &["retire-satellite 1"], "");
     cluster.write_file("own.key.pub", get_stdout(cluster.run_orbital("key show cluster/satellite-1/secret.key")));
     let withdrawal = cluster.run_json("governance draft withdraw.json set-satellite 1 own.key.pub");
     assert_eq!(withdrawal["operation"]["actions"][1]["action"], "require-proven-key", "{withdrawal}");
+    submit_actions(&cluster, "withdraw.json", &[], "");
 
     get_stdout(cluster.run_orbital("key generate governor.key"));
     cluster.draft_and_sign("keys.json", &["set-governance-keys --threshold 1 governor.key.pub"]);
-    assert_refusal(cluster.run_client("governance submit keys.json"), "--void-committee-changes");
-    get_stdout(cluster.run_client("governance submit keys.json --void-committee-changes"));
+    assert_refusal(cluster.run_client("governance submit keys.json"), "--void-operations");
+    get_stdout(cluster.run_client("governance submit keys.json --void-operations"));
 }
 
 #[test]
@@ -87,7 +89,8 @@ fn need_consent_to_void_the_commands_of_an_unread_log() {
 
 #[test]
 fn keep_burn_of_an_operator_who_is_registered_during_the_wait() {
-    let cluster = start_cluster(1, "--speed 1200", ALL_NODES);
+    let principals = "--principal operator-1=operator --principal operator-2=approver --principal auditor=auditor";
+    let cluster = start_cluster(1, &format!("--speed 1200 {principals}"), ALL_NODES);
     let directory = cluster.directory.path();
     let first_burn = cluster.approve_new_command(&format!("--satellite 1 {LATE_BURN}"));
     cluster.draft_and_sign("rotate.json", &[&format!("{ROTATION} --keep-commands")]);
@@ -104,10 +107,16 @@ fn keep_burn_of_an_operator_who_is_registered_during_the_wait() {
     get_stdout(cluster.run_orbital("key generate cluster/clients/carol/secret.key"));
     let registration = "set-principal 20 cluster/clients/carol/secret.key.pub --name carol --roles operator";
     submit_actions(&cluster, "carol.json", &[registration], " --wait");
-    let options = "--satellite 2 --apid 0x100 --data 01 --valid-for 600h --execute-at +12h --tolerance 2h --as carol";
-    let second_burn = cluster.approve_new_command(options);
-    cluster.run_json(&format!("command cancel {first_burn}"));
-    cluster.wait_for_status(&second_burn, |status| status["stage"] == "executed");
+    let second_burn = cluster.approve_new_command(&format!("--satellite 2 {LATE_BURN} --as carol"));
+    cluster.run_json(&format!("command cancel {first_burn} --wait"));
+    let get_state = || cluster.run_operator(async |client| client.get_pending_state(None).await);
+    let is_logged = || {
+        let mut principals = get_state().registry.principals.clone().into_values();
+        let new_key = orbital_signer::read_public_key(&directory.join("new.key.pub")).unwrap();
+        principals.any(|principal| principal.key == new_key)
+    };
+    assert!(!wait_until(Duration::from_secs(10), is_logged));
+    cluster.run_json(&format!("command cancel {second_burn} --as carol --wait"));
     assert!(wait_until(TIMEOUT, || cluster.run_json("governance registry")["governance_sequence"] == 2));
 }
 
@@ -194,10 +203,10 @@ fn revoke_no_successor_of_a_named_principal() {
 #[test]
 fn keep_each_node_of_concurrent_additions() {
     let cluster = TestCluster::create_cluster();
-    let additions = [1002, 1003, 1004]
+    let additions = [1002, 1003, 1004, 1005, 1006, 1007, 1008, 1009]
         .map(|center| create_command(cluster.directory.path(), &format!("cluster add {center}")).spawn().unwrap());
     assert!(additions.map(|mut addition| addition.wait().unwrap()).iter().all(|status| status.success()));
     let path = cluster.directory.path().join("cluster/clients/operator-1/profile.toml");
     let profile: orbital_config::ClientProfile = orbital_config::ConfigFile::read_file(&path).unwrap();
-    assert_eq!(profile.gateways.len(), 4);
+    assert_eq!(profile.gateways.len(), 9);
 }

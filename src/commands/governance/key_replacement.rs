@@ -11,9 +11,10 @@ pub struct LossArguments {
     /// void, even a revocation. May be repeated.
     #[arg(long = "skip-center", value_name = "CENTER", value_parser = crate::commands::names::parse_node)]
     pub skipped_centers: Vec<NodeId>,
-    /// Replace the governance keys although a change of the satellites or of the finality is pending. It may then be void.
+    /// Replace the governance keys although they can overtake pending operations: changes of the satellites or of the
+    /// finality, or more than a proposer holds. Those may then be void.
     #[arg(long)]
-    void_committee_changes: bool,
+    void_operations: bool,
 }
 
 /// The root postpones a change of its committee during a dispute, and some until the satellites have signed for it.
@@ -70,6 +71,8 @@ pub fn check_pending_operations(
     };
     let ids = operations.values().flatten().filter(is_voided).map(|signed| signed.operation.compute_id());
     let exceeds_pool = BTreeSet::from_iter(ids).len() >= MAX_GOVERNANCE_COUNT;
+    // Any other replacement has a quota of its own.
+    let is_ordinary = !replacement.is_urgent() && replacement.find_awaited_readiness(head).is_none();
     for (holder, held) in operations {
         for signed in held.iter().filter(is_voided) {
             let mut remaining = after.clone();
@@ -81,9 +84,9 @@ pub fn check_pending_operations(
                  which repeats that revocation"
             );
             ensure!(
-                !may_wait(&signed.operation) || accepted_losses.void_committee_changes,
+                !may_wait(&signed.operation) || accepted_losses.void_operations,
                 "the new governance keys could void operation {}, which changes the satellites or the finality and can \
-                 wait; retry once it is in effect or withdrawn. If the keys have leaked, pass --void-committee-changes",
+                 wait; retry once it is in effect or withdrawn. If the keys have leaked, pass --void-operations",
                 signed.operation.compute_id().hash
             );
             // Proposers take the replacement after the operations that reach them with it.
@@ -100,7 +103,16 @@ pub fn check_pending_operations(
                  or retry once it is in effect"
             );
             ensure!(
-                !exceeds_pool || is_revocation_only || signed.operation.compute_id() < replacement_id,
+                !exceeds_pool || is_revocation_only || is_ordinary || accepted_losses.void_operations,
+                "with a revocation, a readmission or a change of a voter, the new governance keys could overtake some of \
+                 at least {MAX_GOVERNANCE_COUNT} pending operations; retry once those are in effect. If the keys have leaked, \
+                 pass --void-operations"
+            );
+            ensure!(
+                !exceeds_pool
+                    || is_revocation_only
+                    || accepted_losses.void_operations
+                    || signed.operation.compute_id() < replacement_id,
                 "the new governance keys could void later drafts, since at least {MAX_GOVERNANCE_COUNT} operations are pending; \
                  draft the replacement again, into a new file, or retry once they are in effect"
             );

@@ -69,7 +69,11 @@ pub fn check_urgent_actions(operation: &GovernanceOperation) -> anyhow::Result<(
 
 /// Checks the change from `before` to `after` that `operation` makes.
 pub fn check_transition(operation: &GovernanceOperation, before: &RootState, after: &RootState) -> anyhow::Result<()> {
-    operation.check_invariants(&before.registry, &after.registry)?;
+    match operation.check_invariants(&before.registry, &after.registry) {
+        // `before` may have a key that is never proven. `check_satellite_numbers` compares with the root-final ones.
+        Ok(()) | Err(GovernanceError::RetiredSatellite(_)) => {}
+        Err(error) => bail!(error),
+    }
     super::endorsers::check_finality(&before.registry, &after.registry)?;
     let Parameters { anchor_delay_ms, anchor_interval_ms, .. } = after.registry.parameters;
     ensure!(

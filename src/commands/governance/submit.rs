@@ -231,7 +231,7 @@ async fn check_operation(
     head.check_growth(before, after)?;
     super::operation_size::check_operation_size(session, governance, &head.state.registry).await?;
     preconditions::check_unread_logs(operation, unread_logs, before, after)?;
-    preconditions::check_satellite_numbers(session, operation, &before.registry, &after.registry)?;
+    preconditions::check_satellite_numbers(session, operation, &before.registry, &unchecked_state.registry)?;
     rekeying::check_pending_rekeyings(context, operation, operations.values().flatten(), &head.state.registry)?;
     rekeying::check_drafted_format(session, operation, &before.registry).await?;
     super::quorum::check_quorum(session, &before.registry, &after.registry).await?;

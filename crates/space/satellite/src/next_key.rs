@@ -25,11 +25,12 @@ impl NextKey {
         Ok(Self { files: files.clone(), path, signer: keys.map(|keys| Arc::new(keys) as _) })
     }
 
-    /// Appends the generated key, if there is one, to the configured `signers`, of which it will replace the first.
+    /// Appends the generated key, if there is one, to the configured `signers`. Any next key is about to replace the first:
+    /// a generated one by its promotion, and that of `node.next_key` by the operator, who need not restart the node.
     pub fn extend_signers(&self, signers: &mut Vec<Arc<dyn Signer>>) {
-        if let Some(signer) = &self.signer {
+        signers.extend(self.signer.clone());
+        if signers.len() > 1 {
             signers[0] = Arc::new(ExpiringSigner(signers[0].clone()));
-            signers.push(signer.clone());
         }
     }
 
@@ -97,6 +98,9 @@ mod tests {
         let read_keys = || [&files.key, &path].map(|path| read_secret_keys(path).unwrap().get_ed25519_key());
         let keys = read_keys();
         let mut next_key = NextKey::open(&files).unwrap();
+        let mut signers = Vec::from([&files.key, &path].map(|path| Arc::new(read_secret_keys(path).unwrap()) as _));
+        next_key.extend_signers(&mut signers);
+        assert!(signers[0].is_expiring() && !signers[1].is_expiring());
         next_key.promote_key(Some(keys[1])).unwrap();
         assert_eq!(read_keys(), keys);
 

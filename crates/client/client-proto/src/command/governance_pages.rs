@@ -12,6 +12,8 @@ pub(crate) struct GovernanceListing {
     log: LogId,
     /// By the client's clock.
     deadline: Duration,
+    /// Whether each page also has the short timeout of a read that the caller can do without.
+    is_optional: bool,
     skip_count: u32,
     entries: BTreeMap<u64, LoggedEntry>,
     has_ended: bool,
@@ -23,7 +25,15 @@ impl GovernanceListing {
     /// `timeout` bounds all pages together.
     pub fn new(client: &Client, log: LogId, timeout: Duration) -> Self {
         let deadline = client.get_time().saturating_add(timeout);
-        Self { log, deadline, skip_count: 0, entries: BTreeMap::new(), has_ended: false, error: None }
+        Self {
+            log,
+            deadline,
+            is_optional: true,
+            skip_count: 0,
+            entries: BTreeMap::new(),
+            has_ended: false,
+            error: None,
+        }
     }
 
     pub fn has_ended(&self) -> bool {
@@ -32,7 +42,8 @@ impl GovernanceListing {
 
     pub async fn read_page(&mut self, client: &Client) {
         let center = self.log.center;
-        let page = client.limit_optional_read(center, client.collect_governance_page(self.log, self.skip_count));
+        let (page, is_optional) = (client.collect_governance_page(self.log, self.skip_count), self.is_optional);
+        let page = async { if is_optional { client.limit_optional_read(center, page).await } else { page.await } };
         match client.limit_request(center, self.deadline.saturating_sub(client.get_time()), page).await {
             Ok((entries, has_unproven_entry)) => {
                 let entries = entries.into_iter().filter(|entry| entry.location.log == self.log);
@@ -44,6 +55,13 @@ impl GovernanceListing {
             }
             Err(error) => (self.has_ended, self.error) = (true, Some(error)),
         }
+    }
+
+    async fn read_pages(mut self, client: &Client) -> Self {
+        while !self.has_ended {
+            self.read_page(client).await;
+        }
+        self
     }
 
     /// Lists the entries so far. Any other may be missing.
@@ -61,10 +79,12 @@ impl GovernanceListing {
 impl Client {
     /// Reads pages until the log ends, one fails, or `timeout` has passed.
     pub(crate) async fn read_governance_entries(&self, log: LogId, timeout: Duration) -> GovernanceListing {
-        let mut listing = GovernanceListing::new(self, log, timeout);
-        while !listing.has_ended() {
-            listing.read_page(self).await;
-        }
-        listing
+        GovernanceListing::new(self, log, timeout).read_pages(self).await
+    }
+
+    /// Reads every governance entry of `log`, and waits for its mirrors if its center is dead.
+    pub(crate) async fn fetch_governance_entries(&self, log: LogId) -> Result<Vec<LoggedEntry>, ClientError> {
+        let listing = GovernanceListing::new(self, log, self.get_timeouts().request.saturating_mul(2));
+        GovernanceListing { is_optional: false, ..listing }.read_pages(self).await.require_complete()
     }
 }

@@ -100,7 +100,7 @@ impl CommandFollower {
         let orders = stream::iter(indexes).map(read_order).buffered(CONCURRENT_LOOKUP_COUNT);
         let (mut entries, operations) = futures::try_join!(
             orders.map_ok(|proven| LoggedEntry::from(proven.entry)).try_collect::<Vec<_>>(),
-            async { client.read_governance_entries(log, client.get_timeouts().request).await.require_complete() }
+            client.fetch_governance_entries(log)
         )?;
         entries.extend(operations.into_iter().filter(|entry| entry.location.index <= last_index));
         Ok(Some(SkippedPrefix { end_index: last_index + 1, last_time, entries, has_older_campaigns }))
