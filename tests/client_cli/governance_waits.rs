@@ -206,7 +206,6 @@ fn keep_each_node_of_concurrent_additions() {
     let additions = [1002, 1003, 1004, 1005, 1006, 1007, 1008, 1009]
         .map(|center| create_command(cluster.directory.path(), &format!("cluster add {center}")).spawn().unwrap());
     assert!(additions.map(|mut addition| addition.wait().unwrap()).iter().all(|status| status.success()));
-    let path = cluster.directory.path().join("cluster/clients/operator-1/profile.toml");
-    let profile: orbital_config::ClientProfile = orbital_config::ConfigFile::read_file(&path).unwrap();
-    assert_eq!(profile.gateways.len(), 9);
+    let manifest = std::fs::read_to_string(cluster.directory.path().join("cluster/cluster.toml")).unwrap();
+    assert!((1001..=1009).all(|center| manifest.contains(&format!("gateway-{center}"))), "{manifest}");
 }

@@ -89,6 +89,24 @@ fn has_progress(unread_logs: &[UnreadLog], previous: &LogProgress, current: &Log
     unread_logs.iter().any(|unread| previous.get(&unread.log) != current.get(&unread.log))
 }
 
+/// Decides whether logs that are still unread are read again.
+struct RetryTimer {
+    deadline: Instant,
+    /// How long reads are repeated without progress.
+    idle_timeout: Duration,
+    progress_time: Instant,
+}
+
+impl RetryTimer {
+    /// Records a read that has ended at `now`, and returns whether another should follow.
+    fn record_read(&mut self, now: Instant, has_progress: bool) -> bool {
+        if has_progress {
+            self.progress_time = now;
+        }
+        now < self.deadline && (has_progress || now - self.progress_time < self.idle_timeout)
+    }
+}
+
 /// The result of [`CommandScanner::scan_commands`].
 pub struct Scan {
     pub items: Vec<VoidedCommand>,
@@ -164,23 +182,18 @@ impl<'a> CommandScanner<'a> {
         let get_progress = || LogProgress::from_iter(state.chain.logs.keys().map(|log| (*log, get_position(*log))));
         let read_timeout = if waits_for_mirrors { Duration::MAX } else { READ_PROGRESS_TIMEOUT };
         // A mirror's empty answer counts only after its center has been silent for one request timeout.
-        let retry_timeout = if waits_for_mirrors { self.session.get_timeout() * 3 / 2 } else { Duration::ZERO };
-        let mut progress_time = Instant::now();
+        let idle_timeout = if waits_for_mirrors { self.session.get_timeout() * 3 / 2 } else { Duration::ZERO };
+        let mut timer = RetryTimer { deadline, idle_timeout, progress_time: Instant::now() };
         loop {
             let previous_progress = get_progress();
             let remaining_time = deadline.saturating_duration_since(Instant::now()).max(READ_PROGRESS_TIMEOUT);
             let mut unread_logs = self.follower.read_logs(read_timeout.min(remaining_time)).await;
             unread_logs.retain(|unread| !unread.is_remainder_read && unread.has_active_holder(&state.registry));
-            if unread_logs.is_empty() || Instant::now() >= deadline {
+            let has_progress = has_progress(&unread_logs, &previous_progress, &get_progress());
+            if unread_logs.is_empty() || !timer.record_read(Instant::now(), has_progress) {
                 return unread_logs;
             }
-            if has_progress(&unread_logs, &previous_progress, &get_progress()) {
-                progress_time = Instant::now();
-            } else if progress_time.elapsed() >= retry_timeout {
-                return unread_logs;
-            } else {
-                tokio::time::sleep(RETRY_INTERVAL).await;
-            }
+            tokio::time::sleep(RETRY_INTERVAL).await;
         }
     }
 
@@ -212,6 +225,24 @@ impl<'a> CommandScanner<'a> {
 mod tests {
     use super::*;
     use orbital_protocol::NodeId;
+
+    #[test]
+    fn end_scan_at_its_deadline_despite_progress_and_earlier_without() {
+        let start = Instant::now();
+        let get_time = |elapsed_s| start + Duration::from_secs(elapsed_s);
+        let mut timer =
+            RetryTimer { deadline: get_time(60), idle_timeout: Duration::from_secs(15), progress_time: start };
+        for (elapsed_s, has_progress, expected) in [
+            (14, false, true),
+            (15, false, false),
+            (20, true, true),
+            (34, false, true),
+            (59, true, true),
+            (60, true, false),
+        ] {
+            assert_eq!(timer.record_read(get_time(elapsed_s), has_progress), expected, "after {elapsed_s} s");
+        }
+    }
 
     #[test]
     fn count_progress_only_in_unread_logs() {
