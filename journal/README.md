@@ -213,6 +213,7 @@ Each entry says who found the bug, its cause, the fix, the test and the cost. Th
 - [Over 8 MiB of open commands put validators into a redial loop](bug-command-backlog-redial-loop.md)
 - [A command overtook a cancellation that its validator had deferred](bug-command-overtakes-deferred-cancellation.md)
 - [Two commands expired although a pass could have delivered them](bug-commands-expire-under-load.md)
+- [Concurrent calls of `cluster add` lost nodes](bug-concurrent-cluster-additions.md)
 - [Restarted validators confirmed their cancellations without the newest one](bug-confirmation-precedes-receipt.md)
 - [Without a WAN, a restarted gateway never sent a countersignature](bug-countersignature-never-leaves.md)
 - [A countersignature changed the order of two burns](bug-countersignature-reorders-queue.md)
