@@ -4,7 +4,7 @@
 
 **Cause.** A restore compared the copy only with its own head.
 
-**Fix.** It reads and verifies the head and the tail of each archive of `archive_group`, and names the longest. For an epoch in `destroyed_epochs` it then restores nothing, unless `--allow-lost-entries` is given.
+**Fix.** It reads and verifies the head and the tail of each archive of `archive_group` and of the source's own group, and names the longest. For an epoch in `destroyed_epochs` it then restores nothing, unless `--allow-lost-entries` is given.
 Otherwise it warns, since the archive of a single lost validator always lags, and its peers supply the rest.
 
 **Cost.** Three small reads per archive and epoch.

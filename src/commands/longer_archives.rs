@@ -1,23 +1,32 @@
 //! Compares the source of a restore with the other archives of the center.
 
+use super::center_copy::CenterCopy;
 use anyhow::ensure;
-use orbital_audit::LogReport;
+use orbital_audit::{LogCopy, LogReport};
 use orbital_config::ValidatorConfig;
 use orbital_protocol::{LogId, RootVerifier};
 use orbital_storage::archive::LogArchive;
 use orbital_storage::object_stores::open_optional_archive;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-/// Names the archive of `archive_group` that certifies the most entries of each log beyond `reports`. That is an error for
-/// a center with `destroyed_epochs`, whose validators have no peer to catch up from.
+/// Names the archive of `archive_group`, or of the group of `source`, that certifies the most entries of each log beyond
+/// `reports`. That is an error for a center with `destroyed_epochs`, whose validators have no peer.
 pub fn check_longer_archives(
     config: &ValidatorConfig,
+    source: &CenterCopy,
     verifier: &RootVerifier,
     reports: &[LogReport],
     allows_lost_entries: bool,
 ) -> anyhow::Result<()> {
+    let mut locations =
+        BTreeSet::from_iter(config.archive_group.iter().map(|path| path.to_string_lossy().into_owned()));
+    for log in source.logs.values() {
+        if let LogCopy::Archive { archive, .. } = log {
+            locations.extend(archive.list_group_locations()?);
+        }
+    }
     let mut longest_copies = BTreeMap::new();
-    for location in config.archive_group.iter().map(|location| location.to_string_lossy()) {
+    for location in locations {
         let mut read_sizes = || {
             let objects = open_optional_archive(&location)?;
             for epoch in 0.. {
@@ -55,7 +64,7 @@ fn read_certified_size(archive: &LogArchive, log: LogId, verifier: &RootVerifier
     let Some(head) = archive.read_head()?.filter(|head| head.log == log) else { return Ok(None) };
     verifier.verify_snapshot(&head.snapshot)?;
     let Some(validators) = head.snapshot.state.registry.get_validators(log) else { return Ok(None) };
-    let receipt = archive.read_tail()?.map(|tail| tail.receipt);
+    let receipt = archive.read_tail().unwrap_or_default().map(|tail| tail.receipt);
     let receipt = receipt
         .filter(|receipt| receipt.checkpoint.log == log && receipt.verify(verifier.get_context(), validators).is_ok());
     let trees = head.get_anchor().into_iter().chain(receipt.map(|receipt| receipt.checkpoint));

@@ -26,6 +26,7 @@ use std::{
     sync::Arc,
 };
 
+const RESOLVE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(10);
 const STAGING_NAME: &str = "restoring";
 /// The file, in the staging directory, with the names that are being moved into the data directory.
 const INSTALLATION_LIST_NAME: &str = "installing";
@@ -398,14 +399,25 @@ pub fn create_verifier(genesis: &Genesis) -> RootVerifier {
 
 /// Compares directories by their canonical paths, and buckets by their names.
 fn is_same_location(first: &Path, second: &Path) -> bool {
-    first == second || first.canonicalize().is_ok_and(|first| second.canonicalize().is_ok_and(|second| first == second))
+    first == second || resolve_path(first).is_some_and(|first| resolve_path(second) == Some(first))
+}
+
+/// Returns `None` for a path that does not exist, or whose file system does not answer.
+fn resolve_path(path: &Path) -> Option<PathBuf> {
+    let (sender, result) = std::sync::mpsc::channel();
+    let path = path.to_owned();
+    std::thread::spawn(move || sender.send(path.canonicalize()));
+    result.recv_timeout(RESOLVE_TIMEOUT).ok()?.ok()
 }
 
 /// Finds the shards of a member of `archive_group` through the configuration, since the archives may have moved.
 fn open_copy(config: &ValidatorConfig, location: &str, archive_location: Option<&str>) -> anyhow::Result<CenterCopy> {
     let archive_path = Path::new(archive_location.unwrap_or(location));
     let mut group_locations = Vec::new();
-    if config.archive_group.iter().any(|member| is_same_location(member, archive_path)) {
+    let mut members = config.archive_group.iter();
+    if members.clone().any(|member| member == archive_path)
+        || members.any(|member| is_same_location(member, archive_path))
+    {
         for member in &config.archive_group {
             let is_bucket = member.to_string_lossy().contains("://");
             let member = if is_bucket { member.clone() } else { std::path::absolute(member)? };
@@ -472,7 +484,7 @@ fn restore_logs(
     let mut has_branches = false;
     let verifier = create_verifier(&genesis);
     verifier.verify_snapshot(&head)?;
-    check_longer_archives(config, &verifier, &reports, allows_lost_entries)
+    check_longer_archives(config, &copy, &verifier, &reports, allows_lost_entries)
         .inspect_err(|_| drop(fs::remove_dir_all(&staging_directory)))?;
     for report in &reports {
         let mut receipts = Vec::new();

@@ -191,4 +191,16 @@ async fn restore_no_destroyed_epoch_from_an_archive_that_lags_behind_its_group()
         assert_eq!(result.is_err_and(|error| error.contains("has 2 final entries")), is_destroyed);
     }
     run_store(&group.center, 1, "restore", &group.locations[1]).unwrap();
+
+    // A new validator has other archives, and finds the old ones through the source. Its owner writes the object `group`.
+    group.center.cluster.wipe_data(get_process_id(1)).unwrap();
+    (2..=7).for_each(|number| group.center.kill_process(number));
+    group.center.start_process(1);
+    wait_until("the group is stored", async || group.read_object(1, "epoch-0/group").is_some()).await;
+    group.center.kill_process(1);
+    group.center.cluster.wipe_data(get_process_id(1)).unwrap();
+    let config_path = group.center.cluster.get_config_path(get_process_id(1));
+    ValidatorConfig::update_file(&config_path, |config| config.archive_group.clear()).unwrap();
+    let error = run_store(&group.center, 1, "restore", &group.locations[0]).unwrap_err();
+    assert!(error.contains("has 2 final entries"), "{error}");
 }

@@ -79,19 +79,17 @@ impl LogArchive {
         Ok(self.probe_object(&get_part_name(part_number))? || self.probe_object(&get_shard_name(part_number))?)
     }
 
-    /// Writes a full copy of each part of `range` that only the other archives of the group hold. Returns whether there was one.
-    pub(crate) fn restore_own_parts(&self, range: Range<u64>) -> Result<bool, StorageError> {
-        let mut was_lost = false;
+    /// Writes a full copy of each part of `range` that only the other archives of the group hold.
+    pub(crate) fn restore_own_parts(&self, range: Range<u64>) -> Result<(), StorageError> {
         for part_number in self.list_group_parts(range)? {
             if !self.has_own_part(part_number)?
                 && let part = self.read_part(part_number, 0..PART_BYTES)?
                 && !part.is_empty()
             {
                 self.write_object(&get_part_name(part_number), part)?;
-                was_lost = true;
             }
         }
-        Ok(was_lost)
+        Ok(())
     }
 
     /// `offset` is of the record stream.

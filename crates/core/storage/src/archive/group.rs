@@ -80,6 +80,11 @@ impl LogArchive {
         Ok(group.get_or_init(|| stored_group).as_ref())
     }
 
+    /// Lists the archives of the group, this one included, or none if there is no group.
+    pub fn list_group_locations(&self) -> Result<Vec<String>, StorageError> {
+        Ok(self.get_group()?.into_iter().flat_map(ArchiveGroup::list_locations).map(String::from).collect())
+    }
+
     /// Returns whether a [`Sharder`](crate::log::Sharder) keeps the released parts of this archive.
     pub fn is_group_member(&self) -> bool {
         matches!(&self.group, GroupSource::Configured(Some(group)) if group.get_own_index().is_some())

@@ -13,6 +13,7 @@ use crate::archive::{ArchiveHead, ArchiveTail, LogArchive, PART_BYTES, discard_c
 use orbital_protocol::{
     Checkpoint, EpochStatus, LogView, MAX_SUBMISSION_BYTES, Receipt, RootAnchor, RootSnapshot, RootVerifier,
 };
+pub use scrubbing::PartProbe;
 use scrubbing::ScrubPass;
 use std::ops::Range;
 use std::sync::Arc;
@@ -56,6 +57,8 @@ pub struct Archiver {
     unchecked_segments: Range<u64>,
     verifier: RootVerifier,
     scrub_pass: ScrubPass,
+    /// This archiver has found the archive to have each of the first released parts.
+    probed_part_count: u64,
     is_repairing: bool,
 }
 
@@ -91,6 +94,7 @@ impl Archiver {
             unchecked_segments,
             verifier: verifier.clone(),
             scrub_pass: ScrubPass::default(),
+            probed_part_count: 0,
             is_repairing: false,
         })
     }

@@ -34,7 +34,7 @@ mod stream;
 mod syncer;
 mod tip;
 
-pub use archiver::{ArchiveProgress, Archiver};
+pub use archiver::{ArchiveProgress, Archiver, PartProbe};
 pub use branch_archive::BranchUpload;
 pub use copy::BranchCopy;
 pub use format::{LogRecord, decode_records, get_record_bytes, read_record_size};

@@ -52,6 +52,11 @@ impl Sharder {
         self.has_pass_losses.contains(&true)
     }
 
+    /// Makes this pass of [`Self::scrub_shard`] count as one with a loss.
+    pub fn report_loss(&mut self) {
+        self.has_pass_losses[0] = true;
+    }
+
     /// Returns whether each part that was released before the start has its shard, and none is being rebuilt.
     pub fn has_caught_up(&self) -> bool {
         self.progress.sharded_count >= self.initial_part_count && !self.is_repairing()

@@ -7,7 +7,7 @@ use orbital_faulty_disk::FaultyDisk;
 use orbital_fixtures::TestFleet;
 use orbital_protocol::*;
 use orbital_storage::archive::{LogArchive, ObjectStore};
-use orbital_storage::log::{ArchiveProgress, Archiver, ScrubOutcome, Sharder};
+use orbital_storage::log::{ArchiveProgress, Archiver, PartProbe, ScrubOutcome, Sharder};
 use orbital_storage::shards::ArchiveGroup;
 use orbital_storage::{EntryLog, LogOptions, LogRecord, StorageError};
 use rand::seq::SliceRandom;
@@ -240,4 +240,16 @@ fn refuse_an_archive_with_the_shards_of_another_index() {
     group.stores.swap(0, 1);
     let result = Sharder::open(group.logs[0].get_reader(), group.get_archive(0));
     assert!(matches!(result, Err(StorageError::WrongShard { shard_number: 2, shard_count: 7, .. })));
+}
+
+#[test]
+fn find_an_absent_part_between_the_first_and_the_last_after_a_start() {
+    let group = Group::create_sharded();
+    let log = &group.logs[1];
+    let mut archiver = group.open_archiver(1);
+    run_steps(|| archiver.release_segment(&log.get_syncer(), 0)).unwrap();
+    assert!(log.get_reader().get_released_offset() > SHARDED_BYTES);
+    assert_eq!(archiver.probe_released_parts().unwrap(), PartProbe::Complete);
+    group.stores[1].delete_object("epoch-0/shard-00000001").unwrap();
+    assert_eq!(group.open_archiver(1).probe_released_parts().unwrap(), PartProbe::Missing);
 }

@@ -96,9 +96,14 @@ fn prove_extension(
 /// Clients repeat each refused read, so an archive's outage would otherwise fill the disk with warnings.
 pub(crate) fn describe_storage_failure(error: impl std::fmt::Display) -> Refusal {
     static FAILURE_COUNT: AtomicU64 = AtomicU64::new(0);
+    let message = error.to_string();
+    // The driver repeats such a read on a thread that may wait for the archive.
+    if message.contains(&std::io::ErrorKind::WouldBlock.to_string()) {
+        return Refusal::StorageFailure(message);
+    }
     let failure_count = FAILURE_COUNT.fetch_add(1, Ordering::Relaxed) + 1;
     if failure_count <= 16 || failure_count.is_multiple_of(1024) {
         tracing::warn!(%error, failure_count, "cannot read the log for a client");
     }
-    Refusal::StorageFailure(error.to_string())
+    Refusal::StorageFailure(message)
 }

@@ -150,7 +150,7 @@ impl LedgerLog for StoredLog {
             tracing::warn!(%log, %error, "cannot start from the snapshot; fetching the whole log");
             return None;
         }
-        tracing::info!(%log, size, "started the log from a snapshot; its commands are left to peers until it is whole");
+        tracing::info!(%log, size, "started the log from a snapshot");
         Some(AppendedBatch { time: self.writer.get_last_time(), size, root, control_leaves: Vec::new() })
     }
 }

@@ -4,7 +4,7 @@ use super::{final_prefix::PrefixProver, prefix_fetch::PrefixFetch, sleep_unless_
 use crate::{epoch::Epoch, node::Node};
 use orbital_protocol::{Checkpoint, LogId, LogView, Receipt, RootAnchor, SignedGovernance};
 use orbital_storage::archive::LogArchive;
-use orbital_storage::log::{ArchiveProgress, Archiver, BranchUpload, Sharder};
+use orbital_storage::log::{ArchiveProgress, Archiver, BranchUpload, PartProbe, Sharder};
 use orbital_storage::{LogReader, LogSyncer, StorageError};
 use orbital_validator_proto::EpochView;
 use parking_lot::Mutex;
@@ -201,15 +201,30 @@ impl RetentionTask {
         let reader = &epoch.active_branch.reader;
         reader.set_safe_offset(self.find_safe_offset(reader).unwrap_or(0));
         let deadline = self.upload_at.min(self.scrub_at).min(self.shard_at).min(self.shard_scrub_at).min(self.fetch_at);
+        let deadline = deadline.min(self.probe_at);
         deadline.saturating_duration_since(Instant::now())
     }
 
     /// Updates [`Epoch::is_archive_complete`], and returns the delay until the next call.
-    fn probe_archive(&self) -> anyhow::Result<Duration> {
+    fn probe_archive(&mut self) -> anyhow::Result<Duration> {
         let has_shards = self.sharder.as_ref().map_or(!self.archive.is_group_member(), Sharder::has_caught_up);
-        let result = self.archiver.as_ref().filter(|_| has_shards).map_or(Ok(false), Archiver::holds_released_records);
-        self.node.get_epoch(self.log).is_archive_complete.store(matches!(result, Ok(true)), Ordering::Relaxed);
-        Ok(if result? { PROBE_INTERVAL * self.scrub_divisor } else { IDLE_DELAY })
+        let archiver = self.archiver.as_mut().filter(|_| has_shards);
+        let result = archiver.map_or(Ok(PartProbe::Pending), Archiver::probe_released_parts);
+        // The parts of a new segment are verified before their release, so their probes do not make the archive incomplete.
+        if !matches!(result, Ok(PartProbe::Unfinished)) {
+            let is_complete = matches!(result, Ok(PartProbe::Complete));
+            self.node.get_epoch(self.log).is_archive_complete.store(is_complete, Ordering::Relaxed);
+        }
+        Ok(match result? {
+            PartProbe::Complete => PROBE_INTERVAL * self.scrub_divisor,
+            PartProbe::Unfinished => Duration::ZERO,
+            PartProbe::Pending => IDLE_DELAY,
+            PartProbe::Missing => {
+                self.sharder.iter_mut().for_each(Sharder::report_loss);
+                (self.scrub_at, self.shard_scrub_at) = (Instant::now(), Instant::now());
+                RETRY_DELAY
+            }
+        })
     }
 
     /// Returns the record offset up to which the archive is verified, unless it is failing or being repaired.

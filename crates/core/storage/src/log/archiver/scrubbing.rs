@@ -8,6 +8,20 @@ use crate::log::format::{StreamKind, decode_records};
 use crate::log::span::Span;
 use std::sync::Arc;
 
+/// The parts that one step probes concurrently.
+const PROBE_BATCH_COUNT: u64 = 32;
+
+/// The result of [`Archiver::probe_released_parts`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PartProbe {
+    Complete,
+    /// Call again.
+    Unfinished,
+    /// A repair or the fetch of the prefix is under way.
+    Pending,
+    Missing,
+}
+
 /// The position of [`Archiver::scrub_archive`]. It advances also on an error, so that one object cannot hide the later ones.
 #[derive(Default)]
 pub(super) struct ScrubPass {
@@ -62,8 +76,9 @@ impl Archiver {
         let range = span.get_range(StreamKind::Records);
         self.scrub_pass.record_offset = range.end;
         let end_offset = end_offset.min(range.end);
-        let had_lost_part = self.archive.restore_own_parts(start_offset..end_offset)?;
-        if (!self.is_span_intact(&span, end_offset)? && self.repair_span(&span, end_offset)?) || had_lost_part {
+        // That is no loss: the upload to a new archive skips what the shards of the group hold.
+        self.archive.restore_own_parts(start_offset..end_offset)?;
+        if !self.is_span_intact(&span, end_offset)? && self.repair_span(&span, end_offset)? {
             self.scrub_pass.lost_offset.get_or_insert(range.start);
             self.is_repairing = true;
         }
@@ -75,12 +90,33 @@ impl Archiver {
         self.is_repairing
     }
 
-    /// Returns false while the archive is being repaired, or lacks the first or the last released part, as an emptied one does.
-    pub fn holds_released_records(&self) -> Result<bool, StorageError> {
-        let Some(last_offset) = self.reader.get_released_offset().checked_sub(1) else { return Ok(true) };
-        Ok(!self.is_repairing
-            && self.archive.has_own_part(0)?
-            && self.archive.has_own_part(last_offset / PART_BYTES)?)
+    /// Checks that the archive has a full copy or its shard of each released part: of all once after the start, and then of
+    /// the first and the last, which an emptied archive lacks. An absent part starts a repair of the full copies.
+    pub fn probe_released_parts(&mut self) -> Result<PartProbe, StorageError> {
+        let part_count = self.reader.get_released_offset().div_ceil(PART_BYTES);
+        if part_count == 0 {
+            return Ok(PartProbe::Complete);
+        }
+        if self.is_repairing || self.reader.require_prefix().is_err() {
+            return Ok(PartProbe::Pending);
+        }
+        let end_count = part_count.min(self.probed_part_count + PROBE_BATCH_COUNT);
+        let archive = &self.archive;
+        let results = std::thread::scope(|scope| {
+            let start_probe = |part_number| scope.spawn(move || archive.has_own_part(part_number));
+            let probes =
+                Vec::from_iter((self.probed_part_count..end_count).chain([0, part_count - 1]).map(start_probe));
+            Result::<Vec<_>, _>::from_iter(
+                probes.into_iter().map(|probe| probe.join().expect("a probe does not panic")),
+            )
+        })?;
+        if results.contains(&false) {
+            self.probed_part_count = 0;
+            self.is_repairing = !self.archive.is_group_member();
+            return Ok(PartProbe::Missing);
+        }
+        self.probed_part_count = end_count;
+        Ok(if end_count == part_count { PartProbe::Complete } else { PartProbe::Unfinished })
     }
 
     /// Rehashes the archive's copy of `span` below `end_offset`, with the local bytes after it.
