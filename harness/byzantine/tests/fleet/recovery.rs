@@ -61,7 +61,8 @@ fn log_a_run_that_only_the_flight_software_remembers_after_its_window_has_ended(
     assert_eq!((fleet.count_executions(burn), fleet.ground.list_outcomes(TARGET, burn)), (1, vec![Accepted]));
     fleet.stop_node(TARGET);
     fleet.disks.remove(&TARGET);
-    fleet.run_for(6 * HOUR_MS);
+    // By then no peer delivers the command again.
+    fleet.run_for(52 * HOUR_MS);
     fleet.start_with_past_executions(TARGET);
     fleet.wait_for_outcome(TARGET, burn, Executed);
     assert_eq!(fleet.count_executions(burn), 1);

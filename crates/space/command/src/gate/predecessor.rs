@@ -25,8 +25,8 @@ impl GroundPasses {
 }
 
 impl Gate {
-    /// Reports the run of a command that a lost disk had accepted, if the flight software remembers it. No peer delivers the
-    /// command again once its window has ended.
+    /// Reports the run of a command that a lost disk had accepted, if the flight software remembers it. Its peers may
+    /// have dropped the command itself.
     pub fn report_past_execution(&mut self, inputs: &GateInputs, command: CommandId, center: NodeId) {
         let outcome = self.restore_past_execution(inputs, command, center);
         self.new_outcomes.extend(outcome);
