@@ -184,7 +184,7 @@ Each area starts with its most important decision.
 
 ## Bugs
 
-Each entry says who found the bug, its cause, the fix, the test and the cost. The [README](../README.md#known-issues) lists those that are open.
+[reported-bugs](reported-bugs.md) has the state of each bug that testers have reported. Each entry says who found the bug, its cause, the fix, the test and the cost. The [README](../README.md#known-issues) lists those that are open.
 
 ### Delivery and execution of commands
 

@@ -1,5 +1,7 @@
 """Pages of commands, cancellation requests and history proofs through the HTTP API."""
 
+import json
+
 import pytest
 from conftest import BURN, CENTER, HOUSEKEEPING, wait_until
 
@@ -73,4 +75,8 @@ def test_serve_history_that_verifies_offline(deployment, operator):
 
     (deployment.directory / "history.json").write_text(wait_until(fetch_complete_history))
     output = deployment.run_orbital("verify", "history.json", "--genesis", "cluster/genesis.json").stdout
-    assert output.startswith("complete") and command_id in output and earlier not in output
+    assert output.startswith("complete") and command_id in output
+    # Only the satellite's clock dates the earlier run. A head that is delayed at this speed leaves that clock unconfirmed.
+    summary = json.loads((deployment.directory / "history.json").read_text())["summary"]
+    runs = summary["commands"] + summary.get("adjacent_runs", [])
+    assert [run["id"] for run in runs if run["time_ms"] >= summary["from_ms"]] == [command_id]

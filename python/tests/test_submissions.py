@@ -168,7 +168,7 @@ def test_count_logged_commands_of_campaign_whose_later_submission_is_refused(pri
     submissions = set()
 
     def refuse_second_submission(request):
-        if request.method == "POST":
+        if request.method == "POST" and not request.url.path.endswith("/forecasts"):
             submissions.add(request.content)
             # It applies from the next submission on.
             operator._transport.timeout_s = 0

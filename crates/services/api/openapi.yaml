@@ -625,7 +625,7 @@ components:
           group: { type: object, description: "Of `replace` and `add_alternative`: the `group` of the new order, which also has `needs_approver`." }
           order: { type: object, description: "Of `select` and `select_none`: the order to sign, after a random `nonce` has replaced its zeros." }
           order_hex: { type: string, description: The encoding of `order`. Its first 16 bytes are the nonce. }
-          format: { enum: [3, 4], description: "Of `cancel`. With 3, sign one `cancel` order per command. With 4, a `cancel-commands` order with each `command` as evidence has authority too." }
+          format: { enum: [3, 4, 5], description: "Of `cancel`. With 3, sign one `cancel` order per command. From 4 on, a `cancel-commands` order with each `command` as evidence has authority too." }
     Page:
       type: object
       required: [items, next_cursor, indexed_until, is_current, is_complete]
