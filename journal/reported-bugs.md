@@ -47,7 +47,7 @@ Not traced: K26, K76, K83, K87, K89, K108, and most of the testers' leads. The s
 ## Found while fixing
 
 Three new testers found 19 bugs in 9ba1fb51. All are fixed but one: the attachment of an orphaned order reads as not found, because the lookup covers only a validator's active branch.
-Five more testers found 29 faults in or beside the fixes, of which about half were regressions. Each has a fix; an empty disk without a WAN still reads as complete in a later epoch.
+Five more testers found 28 faults in or beside the fixes, of which about half were regressions. Each has a fix; an empty disk without a WAN still reads as complete in a later epoch.
 
 Leads without a script:
 
@@ -55,3 +55,4 @@ Leads without a script:
 - A validator's memory grows by 2.5 MB per epoch until its restart, and a few seconds without free descriptors end a node.
 - A second `select` makes a new request if another order of the group was approved in between.
 - The late-decision warning ignores a stopped center and the decision's own obstacles.
+- A Python submission with a shared key once ended with an unknown result. The [order of validators](bug-submitter-returns-to-failed-validator.md) probably explains it.
