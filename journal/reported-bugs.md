@@ -12,7 +12,7 @@ Independent testers (models) reported these bugs of 9ba1fb51, each with a script
 | Groups and the gate | A cancelled burn runs after a gateway's pause (K18, W6) | fixed; shown only in virtual time |
 | | The superseded burn, both or neither run (K21, W5) | fixed. K36 has [no fix on board](bug-group-runs-twice-after-old-disks.md) |
 | | A replacement drops its predecessor or stage; `cancel` prints `cancelled` and a burn fires | fixed |
-| | Routine principals end a burn | fixed in format 5; before it, for a burn on board and in the clients |
+| | Routine principals end a burn | fixed in format 5; before it, for a burn on board and in the clients. Open with a client of their own, if their order arrives first: a command beyond their expiry, and a limited owner's own burn |
 | | Overlapping burns without consent; a countersignature reorders | fixed, the second in format 5. K35 in part |
 | | A burn is missed after a disk stall or a corrected clock (K19, K28) | fixed; the soak was not repeated |
 | | Signers cannot cancel, select or confirm | fixed |

@@ -80,3 +80,4 @@ def test_serve_history_that_verifies_offline(deployment, operator):
     summary = json.loads((deployment.directory / "history.json").read_text())["summary"]
     runs = summary["commands"] + summary.get("adjacent_runs", [])
     assert [run["id"] for run in runs if run["time_ms"] >= summary["from_ms"]] == [command_id]
+    assert earlier in [run["id"] for run in runs]

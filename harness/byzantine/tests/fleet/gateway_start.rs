@@ -242,7 +242,9 @@ fn send_and_release_no_command_after_a_pause_before_the_unread_cancellations() {
                 "is_pause_reported {is_pause_reported}"
             );
             let cancellation = order.create_cancellation([0; 16]).compute_id();
-            assert_eq!(fleet.ground.list_outcomes(TARGET, cancellation).last(), Some(&expected_kind));
+            let outcomes = fleet.ground.list_outcomes(TARGET, cancellation);
+            assert_eq!(outcomes.last(), Some(&expected_kind));
+            assert!(is_pause_reported || outcomes == [CancelledTooLate], "{outcomes:?}");
         }
     }
 }
