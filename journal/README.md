@@ -555,6 +555,7 @@ Each area starts with its most important decision.
 - [A deleted search directory was never rebuilt](bug-deleted-search-directory.md)
 - [Long names in a dictionary exhausted memory](bug-dictionary-long-names.md)
 - [A durable submitter logged an entry twice in one log](bug-digest-twice-in-one-log.md)
+- [The test of offered uplinks depended on a random search](bug-dry-run-test-depends-on-search.md)
 - [A stalled command made earlier clients report a station as unreachable](bug-earlier-client-loses-link-report.md)
 - [An export after a burn was complete, without a warning, until the next downlink](bug-export-omits-burn-before-downlink.md)
 - [A filtered subscription never passed a long run without a match](bug-filtered-subscription-stalls.md)

@@ -28,6 +28,11 @@ impl TestCluster {
 
     /// `options` are further ones of `cluster init`, each after a space.
     fn create_with_options(options: &str) -> Self {
+        Self::create_with_first_slots(options, 0, 0)
+    }
+
+    /// Satellite 4 has no opportunity before `first_offered_slot`, and no planned pass before `first_planned_slot`.
+    fn create_with_first_slots(options: &str, first_offered_slot: u16, first_planned_slot: u16) -> Self {
         let cluster = Self { directory: tempfile::tempdir().unwrap() };
         let create_pass = |slot: u16, station: u16| {
             let start = MissionTime::from_seconds(600 * u64::from(slot));
@@ -35,9 +40,14 @@ impl TestCluster {
             let pass = Pass { start, end: start.add_ms(480_000), satellite, peer: NodeId(1001 + station) };
             PassBooking { pass, bytes_per_s: 2000 }
         };
-        let offered =
-            ContactPlan::from_bookings((0..720).flat_map(|slot| [create_pass(slot, 0), create_pass(slot, 1)]));
-        let plan = ContactPlan::from_bookings((0..720).step_by(3).map(|slot| create_pass(slot, slot / 12 % 2)));
+        let create_filter = |first_slot: u16| {
+            let first_start = create_pass(first_slot, 0).pass.start;
+            move |booking: &PassBooking| booking.pass.satellite.0 != 4 || booking.pass.start >= first_start
+        };
+        let offered = (0..720).flat_map(|slot| [create_pass(slot, 0), create_pass(slot, 1)]);
+        let offered = ContactPlan::from_bookings(offered.filter(create_filter(first_offered_slot)));
+        let plan = (0..720).step_by(3).map(|slot| create_pass(slot, slot / 12 % 2));
+        let plan = ContactPlan::from_bookings(plan.filter(create_filter(first_planned_slot)));
         cluster.write_file("offered.ionrc", offered.format_ionrc());
         cluster.write_file("plan.ionrc", plan.format_ionrc());
         get_stdout(cluster.run_orbital(&format!(
@@ -453,17 +463,17 @@ fn expedite_without_overlapping_passes_in_declared_outage() {
     assert_eq!(report["bookings"], serde_json::json!([]));
 }
 
+/// The first opportunity of satellite 4 is within the offers' range, and beyond that of the randomized search, which could book it.
 #[test]
 fn count_uplink_that_the_service_would_book_in_dry_run() {
-    let cluster = TestCluster::create_with_options(" --speed 10 --planner-count 1");
+    let cluster = TestCluster::create_with_first_slots(" --speed 10 --planner-count 1", 36, 56);
     get_stdout(cluster.run_orbital("cluster up"));
-    let has_unplanned_uplink = |satellite: u16| {
-        let draft =
-            cluster.run_json(&format!("command issue --satellite {satellite} --apid 0x100 --data 01 --dry-run"));
+    let has_unplanned_uplink = || {
+        let draft = cluster.run_json("command issue --satellite 4 --apid 0x100 --data 01 --dry-run");
         let Some(time) = draft["forecast"]["uplinked"]["expected_ms"].as_u64().map(MissionTime) else { return false };
         cluster.wait_for_plan_status(|_| true);
-        let is_uplink = |pass: &Pass| pass.satellite.0 == satellite && (pass.start..pass.end).contains(&time);
-        !cluster.read_current_plan().list_passes().iter().any(is_uplink)
+        let mut passes = cluster.read_current_plan().list_passes().into_iter();
+        time < passes.find(|pass| pass.satellite.0 == 4).unwrap().start
     };
-    assert!(wait_until(TIMEOUT, || (1..=4).any(has_unplanned_uplink)));
+    assert!(wait_until(TIMEOUT, has_unplanned_uplink));
 }
