@@ -246,6 +246,7 @@ Each area starts with its most important decision.
 - [A cancelled burn ran after a pause or a full disk](bug-pause-runs-cancelled-burn.md)
 - [A gateway that resumed after a full disk sent a cancelled burn](bug-paused-gateway-sends-cancelled-burn.md)
 - [A predecessor started a cancelled burn before its cancellation arrived](bug-predecessor-overtakes-cancellation.md)
+- [The test of skipped commands raced a restarted gateway](bug-read-count-test-races-gateway.md)
 - [One unreadable outcome hid the others of a request](bug-read-error-drops-requested-outcomes.md)
 - [A validator that reconnected sent a burn ahead of its cancellation](bug-reconnection-sends-burn-first.md)
 - [A stored recovery command ran at any restart](bug-recovery-command-after-restart.md)

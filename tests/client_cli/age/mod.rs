@@ -257,6 +257,16 @@ fn find_old_open_commands_and_their_cancellations_without_reading_the_ended_ones
     cluster.run_json(&format!("command cancel {cancelled_burn}"));
     cluster.wait_for_status(&cancelled_burn, |status| status["stage"] == "cancelled");
     cluster.wait_until_old(0);
+    // A restarted gateway can log outcomes again, and readers skip no entry above the final head.
+    cluster.restart_processes("validator");
+    let read_count = cluster.run_operator(async |client| {
+        client.refresh_head(CENTER).await.unwrap();
+        let follower = client.follow_selected_commands(orbital_client::CommandScope::OpenAt(cluster.get_time()));
+        assert_eq!(follower.read_logs(Duration::MAX).await, []);
+        follower.lock_catalog().await.list_reports().count()
+    });
+    assert_eq!(read_count, 1);
+
     cluster.restart_processes("validator,gateway");
     let full_history = cluster.run_json("command history");
     let recent_history = cluster.run_json(&format!("command history --from {start_s}s"));
@@ -273,13 +283,6 @@ fn find_old_open_commands_and_their_cancellations_without_reading_the_ended_ones
 
     let error = super::get_error(cluster.run_client("governance draft change.json revoke-principal 2"));
     assert!(error.contains(&open_burn) && error.contains("voids 1 open commands"), "{error}");
-    let read_count = cluster.run_operator(async |client| {
-        client.refresh_head(CENTER).await.unwrap();
-        let follower = client.follow_selected_commands(orbital_client::CommandScope::OpenAt(cluster.get_time()));
-        assert_eq!(follower.read_logs(Duration::MAX).await, []);
-        follower.lock_catalog().await.list_reports().count()
-    });
-    assert_eq!(read_count, 1);
     check_renewal_of_open_commands(&cluster);
 }
 
