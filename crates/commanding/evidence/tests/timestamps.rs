@@ -104,17 +104,23 @@ fn accept_intermediate_that_is_not_restricted_to_other_purposes() {
 /// Signs the content of a valid token again, under a certificate with `usage` and with `options` of `openssl cms`.
 fn verify_resigned_token(key_option: &str, usage: &str, options: &str) -> Result<String, String> {
     let authority = TestAuthority::create_authority(P256, "timeStamping", &[]);
-    let script = format!(
+    let run_shell = |script: String| {
+        let output = Command::new("sh").args(["-c", &script]).current_dir(authority.0.path()).output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        output.stdout
+    };
+    // The certificate is created first, since it must be valid at the token's time.
+    run_shell(format!(
         "openssl req -x509 -noenc -config /dev/null -newkey {key_option} -keyout other.key -out other.pem -subj /CN=Other \
-           -CA ca.pem -CAkey ca.key -addext extendedKeyUsage={usage} &&
-         openssl cms -verify -noverify -binary -inform DER -in token.der -out content.der &&
+           -CA ca.pem -CAkey ca.key -addext extendedKeyUsage={usage}"
+    ));
+    std::fs::write(authority.0.path().join("token.der"), authority.request_token(Hash::default()).unwrap()).unwrap();
+    let bytes = run_shell(format!(
+        "openssl cms -verify -noverify -binary -inform DER -in token.der -out content.der &&
          openssl cms -sign -cades -nodetach -binary -md sha256 -econtent_type 1.2.840.113549.1.9.16.1.4 -in content.der \
            -signer other.pem -inkey other.key {options} -outform DER"
-    );
-    std::fs::write(authority.0.path().join("token.der"), authority.request_token(Hash::default()).unwrap()).unwrap();
-    let output = Command::new("sh").args(["-c", &script]).current_dir(authority.0.path()).output().unwrap();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    let token = Token::parse_token(&output.stdout).unwrap();
+    ));
+    let token = Token::parse_token(&bytes).unwrap();
     token.verify_signature(&authority.read_ca()).map_err(|error| error.to_string())
 }
 
