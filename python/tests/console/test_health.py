@@ -30,6 +30,11 @@ def has_heard_pass(page: Page, satellite: str) -> bool:
     return any(re.search(rf"(?s)\b{satellite}\s+1001\s+.*heard", row) for row in page.list_texts("#passes tbody tr"))
 
 
+def list_bad_passes(page):
+    rows = page.list_texts("#passes tr:has(.bad)")
+    return [re.search(r"(?s)(\d+)\s+1001\s+(.*)", row.strip()).groups() for row in rows]
+
+
 def test_show_stopped_satellites_as_silent_with_effect_on_commands(private_deployment: Deployment, page: Page) -> None:
     deployment = private_deployment
     page.sign_in(deployment)
@@ -39,15 +44,16 @@ def test_show_stopped_satellites_as_silent_with_effect_on_commands(private_deplo
     page.expect_text("#summary .bad", "lost: 2 of 4 satellites vote, 3 needed")
     page.expect_text("#summary", "No hazardous command can become root-final")
     page.expect_text("#summary", "Silent satellites: 3, 4.")
-    for row in page.list_texts("#satellites tbody tr")[:2]:
-        assert re.match(r"(?s)[34]\s+silent.*none expected\s+unknown \(was no gap\)", row), row
+    pattern = re.compile(r"(?s)[34]\s+silent.*none expected\s+unknown \(was no gap\)")
+    page.wait_until(lambda: all(map(pattern.match, page.list_texts("#satellites tbody tr")[:2])), pattern.pattern)
     page.expect_text("#stations .good", "responsive")
     page.expect_text(f"{format_row_selector(command_id)} [data-label='Forecast: root-final']", "awaits a quorum")
     page.find_element("#passes summary").click()
-    for state in ("missed", "not expected"):
-        page.expect_text("#passes td .bad", state)
+    page.expect_text("#passes td .bad", "missed")
+    # The table is polled separately from the summary, and each satellite is presumed down after its own missed passes.
+    page.wait_until(lambda: {("3", "not expected"), ("4", "not expected")} <= set(list_bad_passes(page)), "3 and 4")
     # A pass lasts 0.8 s of wall time, so a working satellite really misses one during its start or a stall of the host.
-    rows = [re.search(r"(?s)(\d+)\s+1001\s+(.*)", row).groups() for row in page.list_texts("#passes tr:has(.bad)")]
+    rows = list_bad_passes(page)
     assert {satellite for satellite, state in rows if "not expected" in state} == {"3", "4"}
     gauges = read_gauges(deployment)
     for satellite in "1234":
