@@ -12,5 +12,6 @@ My first version had the class rule in format 4 too. An independent tester (a mo
 **Rejected,** by reading. A class or a window in `GroupMember`: the signers state those themselves. Demanding evidence from a limited owner: it would void the cancellations of routine commands that are on their way.
 
 **Cost.** In format 5, routine principals cannot replace even a routine command; they cancel it and issue another. A gate cannot judge a command that it has not seen. With a client of their own, signers can therefore still end one beyond their expiry, or a limited owner its own burn, if their order arrives first.
+The second needs a burn that was countersigned before its owner was limited; `ignore_cancellation_of_unseen_burn_by_its_owner_who_is_limited_to_routine_commands` expects that failure.
 
 **Test.** `keep_routine_principal_from_ending_burn_by_group_link_or_as_its_owner` in `orbital-protocol`, `refuse_decision_of_principal_that_may_not_cancel_a_member` in `orbital-history`, and `ignore_member_or_selection_whose_signer_may_not_cancel_the_original` and `ignore_cancellation_of_burn_by_its_owner_who_is_limited_to_routine_commands` in `orbital-command`.

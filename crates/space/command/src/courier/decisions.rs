@@ -4,7 +4,7 @@
 //! decision has been sent, and its release by a briefing until the decision is on board.
 
 use super::bundles::{HeldBundle, Priority};
-use super::{Courier, OVERDUE_MS, Tag};
+use super::{Courier, OVERDUE_MS, SessionKind, Tag};
 use crate::gate::get_command;
 use orbital_protocol::*;
 use std::collections::BTreeSet;
@@ -65,10 +65,18 @@ impl Courier {
     }
 
     /// Removes from `candidates` each member that another of them ends. It is listed again once that one has been sent.
-    pub(super) fn remove_excluded_members(&self, target: NodeId, candidates: &mut Vec<(CommandId, HeldBundle)>) {
+    /// A one-way pass can lose any message, so it carries no member until the target has signed for the decision.
+    pub(super) fn remove_excluded_members(
+        &self,
+        target: NodeId,
+        session_kind: SessionKind,
+        candidates: &mut Vec<(CommandId, HeldBundle)>,
+    ) {
         let decisions = candidates.iter().filter(|(_, held)| held.get_order().is_decision());
         let decisions = BTreeSet::from_iter(decisions.map(|(id, _)| *id));
-        let exclusions = self.list_undelivered_exclusions(target).filter(|(_, decision)| decisions.contains(decision));
+        let exclusions = self
+            .list_undelivered_exclusions(target)
+            .filter(|(_, decision)| session_kind == SessionKind::OneWayPass || decisions.contains(decision));
         let excluded = BTreeSet::from_iter(exclusions.map(|(member, _)| member));
         candidates.retain(|(id, _)| !excluded.contains(id));
     }

@@ -149,7 +149,7 @@ impl Courier {
         let is_useful_carrier = self.is_useful_carrier(now, peer, session, target);
         candidates
             .retain(|(command, held)| self.should_send_bundle(now, peer, session, *command, held, is_useful_carrier));
-        self.remove_excluded_members(target, &mut candidates);
+        self.remove_excluded_members(target, session.kind, &mut candidates);
         candidates.sort_by_key(|(_, held)| (held.bundle.leaf.time, held.bundle.index));
         let deadlines = self.compute_send_deadlines(now, target, &candidates);
         let mut ranked = Vec::from_iter(candidates.into_iter().zip(deadlines).map(|((command, held), deadlines)| {

@@ -113,6 +113,45 @@ fn send_decision_before_the_member_that_it_ends_and_before_a_backlog() {
     }
 }
 
+fn list_indexes_of_one_way_pass(gateway: &mut Courier, now: MissionTime) -> Vec<u64> {
+    gateway.open_session(now, TARGET, SessionKind::OneWayPass);
+    let messages = Vec::from_iter(std::iter::from_fn(|| gateway.poll_message(now, TARGET, Urgency::Normal)));
+    gateway.close_session(TARGET);
+    list_sent_indexes(&messages).concat()
+}
+
+#[test]
+fn send_no_ended_member_in_a_one_way_pass_before_the_target_has_signed_for_the_decision() {
+    let original = create_burn(1);
+    for decision in [create_member(2, 20, &[&original], false), create_selection(&original, 1, None)] {
+        let mut ledger = Ledger::new();
+        let bundles = [&original, &decision].map(|order| ledger.finalize_order(order));
+        let mut gateway = create_gateway(&ledger, &bundles);
+        assert_eq!(list_indexes_of_one_way_pass(&mut gateway, MissionTime(1)), [1]);
+        // A decision that cannot apply leaves the original in force.
+        gateway.insert_report(MissionTime(1), sign_report(&ledger, &decision, Missed)).unwrap();
+        assert_eq!(list_indexes_of_one_way_pass(&mut gateway, MissionTime(2)), [0]);
+    }
+}
+
+/// Open bug: `journal/bug-decision-is-late.md`.
+#[test]
+#[should_panic(expected = "the replaced burn has run")]
+fn start_no_replaced_burn_by_its_predecessor_if_a_one_way_pass_loses_the_decision() {
+    let mut satellite = TestSatellite::new();
+    let predecessor = create_burn(1);
+    let original = CommandOrder { predecessor: Some(predecessor.compute_id()), ..create_burn(2) };
+    let replacement = CommandOrder { predecessor: original.predecessor, ..create_member(3, 20, &[&original], false) };
+    satellite.uplink_order(&original);
+    let bundles = [&predecessor, &replacement].map(|order| satellite.ledger.finalize_order(order));
+    let sent = list_indexes_of_one_way_pass(&mut create_gateway(&satellite.ledger, &bundles), satellite.now);
+    if sent.contains(&bundles[0].index) {
+        satellite.uplink_bundle(&bundles[0]).unwrap();
+    }
+    satellite.run_gate_until(from_hours(1));
+    assert!(!satellite.executed.contains(&original.compute_id()), "the replaced burn has run");
+}
+
 #[test]
 fn return_ended_rival_of_a_held_member_to_a_starting_satellite() {
     let mut ledger = Ledger::new();

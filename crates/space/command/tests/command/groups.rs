@@ -262,6 +262,23 @@ fn ignore_cancellation_of_burn_by_its_owner_who_is_limited_to_routine_commands()
     assert_eq!(satellite.executed, [command]);
 }
 
+/// Open bug: `journal/bug-limited-principals-end-burn.md`.
+#[test]
+#[should_panic(expected = "a signer who is limited to routine commands has ended the burn")]
+fn ignore_cancellation_of_unseen_burn_by_its_owner_who_is_limited_to_routine_commands() {
+    let mut satellite = TestSatellite::new();
+    satellite.ledger.add_third_operator();
+    let limits = PrincipalLimits { class: Some(CommandClass::Routine), ..Default::default() };
+    satellite.ledger.apply_governance(GovernanceAction::SetPrincipalLimits { id: THIRD_OPERATOR, limits });
+    let mut burn = create_timed_burn(1, from_hours(1), None);
+    burn.extensions.owner = Some(THIRD_OPERATOR);
+    let entry = satellite.ledger.log_cancellation(std::slice::from_ref(&burn), &[THIRD_OPERATOR]);
+    let bundles = [entry, satellite.ledger.finalize_order(&burn)];
+    bundles.iter().for_each(|bundle| drop(satellite.uplink_bundle(bundle)));
+    satellite.run_gate_until(from_hours(2));
+    assert!(!satellite.executed.is_empty(), "a signer who is limited to routine commands has ended the burn");
+}
+
 #[test]
 fn report_confirmed_member_again_in_each_boot_that_holds_its_rival() {
     let mut satellite = TestSatellite::new();
