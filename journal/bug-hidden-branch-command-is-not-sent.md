@@ -1,11 +1,11 @@
-# A routine command of a fork's hidden branch was never sent (open)
+# The observer expected a command that a known fork withholds
 
-**Found by** seed 24412045 at 4fd47744: "command 7 is Orphaned with the logged outcomes {}: it could have started at T+11893.645s".
+**Found by** seed 24412045 at 4fd47744: "command 7 is Orphaned with the logged outcomes {}: it could have started at T+11893.645s". An independent tester (a model) traced it.
 
-**Symptom.** Center 1004 forked at 1,809 s, and its second branch reached no gateway until 4,943 s. The command was issued at 2,214 s. No gateway logged an uplink,
-although its target had a two-way pass with gateway 1003 at 9,652 s, before any gateway had a head above height 1. It never ran, and ended as `orphaned`.
+**Symptom.** Center 1004 forked at 1,809 s, and its second branch reached no gateway until 4,943 s. The command was logged on that branch at 2,214 s. No gateway sent it, although its target had a pass at 9,652 s.
 
-**Cause.** Unknown: either the product withholds the command, or the observer expects too much, as in [an earlier seed](bug-observer-ignores-hidden-branch.md).
-The trace does not show which branch logged it; the second is assumed. No gateway had restarted, and none reported a rejected bundle before that pass.
+**Cause.** The branch's validators held fork evidence from 2,400 s, and a validator that knows of a fork releases no routine command on a receipt. The observer voided a receipt only after the root's closing.
 
-**Test.** `send_routine_command_of_hidden_branch_before_the_ruling` expects the seed's failure, which 60cf73cb still has. It takes about two minutes.
+**Fix.** Such a command has no release time if every running validator of its branch holds evidence when the branch first reaches a gateway. One validator without evidence keeps the old expectation.
+
+**Test.** `withhold_routine_command_of_hidden_branch_whose_validators_know_of_the_fork` runs the seed, in about two minutes.

@@ -26,7 +26,7 @@ A general seed costs 20 CPU seconds with endorsers, and one of the fork family 2
 | 3412017, 101412424 | A forecast ignored the last vote's transfer, or a closing during its lookup | Fixed in f2cce859 and fdbd0d26 |
 | 101412278, 101415293 | The known halt after a mass wipe. The simulated operators did not apply its remedy | They do since 074f0e87; the halt is open |
 | 3412025 | [A slow uplink's forecast](bug-forecast-ignores-slow-uplink.md) | Open |
-| 24412045 | [A command that was not sent](bug-hidden-branch-command-is-not-sent.md) | Open |
+| 24412045 | [A command that was not sent](bug-hidden-branch-command-is-not-sent.md) | The observer was wrong |
 
 ## The promise check on seven machines
 

@@ -41,6 +41,8 @@ impl Default for ForkOptions {
 pub(super) struct Fork {
     is_revealed: bool,
     partition_end: MissionTime,
+    /// The indexes of the commands that are logged on a branch without a gateway, by branch.
+    partitioned_commands: Vec<(Branch, usize)>,
     /// The newest receipt that clients hold of each branch.
     receipts: BTreeMap<Branch, Receipt>,
 }
@@ -104,8 +106,30 @@ impl Ground {
     }
 
     pub(super) fn reveal_fork(&mut self, context: &mut Context, log: LogId) -> anyhow::Result<()> {
-        self.forks.entry(log).or_default().is_revealed = true;
+        let fork = self.forks.entry(log).or_default();
+        fork.is_revealed = true;
+        // A validator that knows of a fork releases no routine command on a receipt.
+        for (branch, command_index) in std::mem::take(&mut fork.partitioned_commands) {
+            let validators = self.list_validators(log).filter(|validator| validator.branch == branch);
+            let mut epochs = validators.filter_map(Validator::get_epoch).peekable();
+            if epochs.peek().is_some() && epochs.all(|epoch| epoch.prover.get_knowledge().evidence.is_some()) {
+                context.observer.observe_partitioned_command(command_index, MissionTime::MAX);
+            }
+        }
         self.apply_conditions(context)
+    }
+
+    /// Tells the observer if the command with `command_index` is logged on a `branch` of `log` that reaches no gateway.
+    pub(super) fn record_partitioned_command(
+        &mut self,
+        context: &mut Context,
+        log: LogId,
+        branch: Branch,
+        command_index: usize,
+    ) {
+        let Some(end) = self.find_gateway_partition_end(log, branch) else { return };
+        context.observer.observe_partitioned_command(command_index, end);
+        self.forks.entry(log).or_default().partitioned_commands.push((branch, command_index));
     }
 
     /// Submits the operation that closes the center's epoch and installs new validators, through another center if
@@ -231,7 +255,7 @@ impl Ground {
     }
 
     /// Returns when `branch` of a forked `log` first reaches a gateway, unless it has always reached one.
-    pub(super) fn find_gateway_partition_end(&self, log: LogId, branch: Branch) -> Option<MissionTime> {
+    fn find_gateway_partition_end(&self, log: LogId, branch: Branch) -> Option<MissionTime> {
         let gateways = self.options.fork.gateways[branch as usize].as_ref()?;
         gateways.is_empty().then_some(self.forks.get(&log)?.partition_end)
     }

@@ -383,10 +383,8 @@ impl Ground {
             Origin::Background => {}
             Origin::Harness(subject) => {
                 let key = context.observer.observe_receipt(context.now, subject, validator.log, index, leaf);
-                if let Subject::Command(command_index) = subject
-                    && let Some(end) = self.find_gateway_partition_end(log, branch)
-                {
-                    context.observer.observe_partitioned_command(command_index, end);
+                if let Subject::Command(command_index) = subject {
+                    self.record_partitioned_command(context, log, branch, command_index);
                 }
                 self.read_entry(context, validator, key);
             }

@@ -397,7 +397,6 @@ fn resume_root_after_overriding_adopted_locks_at_a_committee_change() {
 /// See `journal/bug-hidden-branch-command-is-not-sent.md`.
 #[test]
 #[ignore = "takes minutes"]
-#[should_panic(expected = "command 7 is Orphaned with the logged outcomes {}: it could have started at")]
-fn send_routine_command_of_hidden_branch_before_the_ruling() {
+fn withhold_routine_command_of_hidden_branch_whose_validators_know_of_the_fork() {
     assert_seeds_pass_in_mode([24_412_045], FinalityMode::Endorsed);
 }
