@@ -208,6 +208,7 @@ Each area starts with its most important decision.
 - [Cancelling a dead satellite's backlog blocked commands for healthy ones](bug-cancelled-commands-fill-share.md)
 - [A cancelled command that only a carrier could deliver never ended](bug-carrier-lacks-request-for-cancelled-command.md)
 - [A carrier started a cancelled successor, or never got its predecessor](bug-carrier-starts-cancelled-successor.md)
+- [The promise check misjudged witnessed anchors below a withheld tree](bug-checker-ignores-witnessed-anchor.md)
 - [A gate followed a clock step away from its only gateway](bug-clock-step-against-gateway.md)
 - [Commands that ran after their epoch had closed were uplinked again](bug-closed-epoch-reopens-commands.md)
 - [Over 8 MiB of open commands put validators into a redial loop](bug-command-backlog-redial-loop.md)
@@ -630,4 +631,4 @@ Each area starts with its most important decision.
 - [The scenario's operator gave up on a retirement](bug-scenario-abandons-retirement.md)
 - [The simulated operator expected an answer from a center without a quorum](bug-scenario-overcounts-quorum.md)
 - [Simulated operators ignored a hold from another incarnation](bug-simulated-operators-ignore-later-hold.md)
-- [A routine command of a fork's hidden branch was never sent (open)](bug-hidden-branch-command-is-not-sent.md)
+- [The observer expected a command that a known fork withholds](bug-hidden-branch-command-is-not-sent.md)

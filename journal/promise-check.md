@@ -419,7 +419,7 @@ None of those recurred in run 19 (333e9094, at a load average of up to 500 and w
 | P2 | `heads-agree` | all satellites, gateways, sessions and proofs have one hash per height, and headers name it as their parent |
 | | `heads-advance` | no session's head goes back, no anchor shrinks, and no closed epoch changes |
 | | `anchor-matches-log` | every anchor's root is that of the final log at its size, unless a hacked center has anchored beyond its end |
-| | `witnessed-is-kept` | the checkpoint of each witnessed proof is a prefix of the final log, and no ruling orphans a part of it |
+| | `witnessed-is-kept` | the checkpoint of each witnessed proof is a prefix of the final log, and neither a ruling nor the anchor of a withheld tree orphans a part of it |
 | | `tail-is-decided` | the root has ruled on the tail of every closed log. The schedule has no [undecidable case](../docs/guarantees.md#undecided-tails) |
 | P3 | `no-receipt-against-root` | no submission is acknowledged at an index on which the session's head had ruled before it was sent |
 | | `status-matches-root` | `root-final` is said only of winners, `orphaned` only of losers, and `contested` only in a forked log or an undecided tail |

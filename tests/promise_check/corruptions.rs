@@ -2,7 +2,7 @@
 
 use orbital_client::CommandStage;
 use orbital_contact_plan::Pass;
-use orbital_promise_check::checker::{Observations, Rule, Rule::*};
+use orbital_promise_check::checker::{FILLER_LEAF_HASH, Observations, Rule, Rule::*};
 use orbital_promise_check::faults::{DestroyedLog, Fork, Outage, SatellitePeriod, WithheldLog};
 use orbital_promise_check::node_log::Execution;
 use orbital_promise_check::record::{
@@ -135,6 +135,7 @@ pub const CORRUPTIONS: &[(Rule, Corruption)] = &[
         let checkpoint = *witness_checkpoint(run);
         get_final_head(run).anchors[0] = (Checkpoint { size: checkpoint.size - 1, ..checkpoint }, EpochStatus::Closed);
     }),
+    (WitnessedIsKept, |run| withhold_tree_near_witnessed_checkpoint(run, 1)),
     (TailIsDecided, |run| {
         get_final_head(run).anchors[0].1 = EpochStatus::Closed;
         get_final_head(run).undecided_logs.push(LOG);
@@ -423,6 +424,20 @@ fn witness_checkpoint(run: &mut Observations) -> &mut Checkpoint {
     let record = &mut get_proof(run).root_record;
     record.head.certificate.as_mut().unwrap().phase = Phase::Witness;
     &mut record.record.checkpoint
+}
+
+/// Makes every head anchor an invented tree, which lacks the last `missing_count` entries of a witnessed checkpoint.
+pub fn withhold_tree_near_witnessed_checkpoint(run: &mut Observations, missing_count: u64) {
+    declare_withheld_logs(run, 0);
+    let witnessed = *witness_checkpoint(run);
+    let size = 1 << 44;
+    let root =
+        run.logs[&witnessed.log].tree.compute_padded_root(witnessed.size - missing_count, FILLER_LEAF_HASH, size);
+    for timed in get_events(run) {
+        let Event::Head(head) = &mut timed.event else { continue };
+        let anchors = head.anchors.iter_mut().filter(|(anchor, _)| anchor.log == witnessed.log);
+        anchors.for_each(|(anchor, _)| *anchor = Checkpoint { size, root, ..witnessed });
+    }
 }
 
 fn shift_pass(run: &Observations, delay_ms: u64) -> Pass {

@@ -9,7 +9,7 @@ use clap::{Parser, ValueEnum};
 use orbital_cluster::{Cluster, ClusterOptions, ProcessId, Supervisor, TemporaryDirectory, create_cluster, wait_until};
 use orbital_contact_plan::ContactPlan;
 use orbital_promise_check::checker::{Observations, Rule, check_run};
-use orbital_promise_check::record::{Event, Location, Record, TimedEvent, WriteResult};
+use orbital_promise_check::record::{Answer, Event, Location, Record, TimedEvent, WriteResult};
 use orbital_promise_check::recorder::{RecorderOptions, run_recorder};
 use orbital_promise_check::store::compute_fingerprints;
 use orbital_protocol::{LogId, NodeId, Role, ValidatorId};
@@ -118,6 +118,22 @@ fn record_run(directory: &Path) -> Observations {
     run
 }
 
+/// No final head has the checkpoint, so only the witnessed header shows that the entry of the proof is root-final.
+fn assert_witnessed_checkpoint_is_final_below_withheld_tree(run: &Observations) {
+    let mut run = run.clone();
+    corruptions::withhold_tree_near_witnessed_checkpoint(&mut run, 0);
+    run.records[0].events.retain(|timed| match &timed.event {
+        Event::Read(read) => matches!(&read.answer, Answer::Proof(proof) if proof.root_record.is_witnessed()),
+        event => matches!(event, Event::Head(_)),
+    });
+    let report = check_run(&run).unwrap();
+    assert_eq!(report.counts["reads under a witnessed header"], 1);
+    let violated_rules = report.list_violated_rules();
+    for rule in [Rule::WitnessedIsKept, Rule::StatusMatchesRoot] {
+        assert!(!violated_rules.contains(&rule), "{report:#?}");
+    }
+}
+
 #[test]
 fn keep_promises_and_detect_each_corruption() {
     let directory = TemporaryDirectory::create_directory().unwrap();
@@ -140,6 +156,7 @@ fn keep_promises_and_detect_each_corruption() {
         let violated_rules = check_run(&corrupt).unwrap().list_violated_rules();
         assert!(violated_rules.contains(rule), "corruption {index} violates {violated_rules:?}, expected {rule:?}");
     }
+    assert_witnessed_checkpoint_is_final_below_withheld_tree(&run);
     lost_disk::assert_only_true_account_is_accepted(&run, directory.get_path());
     for rule in Rule::value_variants() {
         assert!(corruptions::CORRUPTIONS.iter().any(|(covered, _)| covered == rule), "no corruption for {rule:?}");

@@ -2,6 +2,7 @@
 
 use orbital_protocol::{Entry, Hash, MissionTime, PrincipalId, codec};
 use sha2::{Digest, Sha256};
+use std::ops::Range;
 
 /// Returns the SHA-256 digest of the concatenation of `parts`.
 pub fn hash_parts<Part: AsRef<[u8]>>(parts: impl IntoIterator<Item = Part>) -> Hash {
@@ -90,6 +91,43 @@ impl Tree {
         let subtrees = levels.map(|level| self.levels[level][(size >> level) as usize - 1]);
         Some(subtrees.reduce(|right, left| hash_node(left, right)).unwrap_or_else(|| hash_parts([b""])))
     }
+
+    /// Returns the first size from `first_size` on at which copies of `filler` extend the tree to `size` and `root`.
+    pub fn find_padded_prefix(&self, first_size: u64, filler: Hash, size: u64, root: Hash) -> Option<u64> {
+        let padding = Padding::new(filler);
+        let mut prefix_sizes = first_size..=self.get_size().min(size);
+        prefix_sizes.find(|prefix_size| size > 0 && self.hash_padded_range(*prefix_size, &padding, 0..size) == root)
+    }
+
+    /// Returns the root of `size` leaves, of which those from `prefix_size` on are copies of `filler`.
+    pub fn compute_padded_root(&self, prefix_size: u64, filler: Hash, size: u64) -> Hash {
+        self.hash_padded_range(prefix_size, &Padding::new(filler), 0..size)
+    }
+
+    fn hash_padded_range(&self, prefix_size: u64, padding: &Padding, Range { start, end }: Range<u64>) -> Hash {
+        let level = (end - start).ilog2() as usize;
+        match (end - start).is_power_of_two() {
+            true if end <= prefix_size => self.levels[level][(start >> level) as usize],
+            true if start >= prefix_size => padding.subtree_hashes[level],
+            _ => {
+                let split = start + (1 << (end - start - 1).ilog2());
+                let hash_range = |range| self.hash_padded_range(prefix_size, padding, range);
+                hash_node(hash_range(start..split), hash_range(split..end))
+            }
+        }
+    }
+}
+
+struct Padding {
+    /// Of copies of one leaf, by level.
+    subtree_hashes: Vec<Hash>,
+}
+
+impl Padding {
+    fn new(filler: Hash) -> Self {
+        let hashes = std::iter::successors(Some(filler), |hash| Some(hash_node(*hash, *hash)));
+        Self { subtree_hashes: hashes.take(u64::BITS as usize).collect() }
+    }
 }
 
 #[cfg(test)]
@@ -113,5 +151,22 @@ mod tests {
         assert_eq!(compute_path_root(leaves[4], 4, 7, &path), tree.compute_root(7));
         assert_ne!(compute_path_root(leaves[4], 5, 7, &path), tree.compute_root(7));
         assert_eq!(compute_path_root(leaves[4], 4, 7, &path[1..]), None);
+    }
+
+    #[test]
+    fn find_prefix_that_copies_of_a_leaf_extend() {
+        let filler = Hash([0xee; 32]);
+        let create_tree = |prefix_size: u64, size: u64| {
+            let mut tree = Tree::default();
+            let hash_leaf = |index: u64| if index < prefix_size { hash_leaf_bytes(&[index as u8]) } else { filler };
+            (0..size).for_each(|index| tree.append_leaf(hash_leaf(index)));
+            tree
+        };
+        let stored = create_tree(20, 20);
+        for (prefix_size, size) in [(0, 1), (5, 5), (5, 6), (8, 64), (13, 77), (20, 33)] {
+            let root = create_tree(prefix_size, size).compute_root(size).unwrap();
+            assert_eq!(stored.find_padded_prefix(0, filler, size, root), Some(prefix_size));
+            assert_eq!(stored.find_padded_prefix(prefix_size + 1, filler, size, root), None);
+        }
     }
 }

@@ -14,8 +14,10 @@ mod signatures;
 mod stores;
 mod submissions;
 mod subscription;
+mod withheld;
 
 pub use report::{Report, Rule};
+pub use withheld::FILLER_LEAF_HASH;
 
 use crate::faults::Faults;
 use crate::node_log::NodeLog;
@@ -95,7 +97,8 @@ struct Checker<'a> {
     stored: HashMap<Hash, (LogId, &'a StoredSubmission)>,
     /// Where each digest of [`StoredLog::packet_digests`] is.
     digest_locations: HashMap<Hash, Vec<Location>>,
-    /// The size of the largest anchor of each log that matches the stored tree.
+    /// The size of the largest anchor of each log that matches the stored tree: in a final head, or in a withheld log also a
+    /// witnessed one that the final anchor extends.
     proven_sizes: HashMap<LogId, u64>,
     report: Mutex<Report>,
 }
@@ -119,6 +122,14 @@ pub fn check_run(run: &Observations) -> anyhow::Result<Report> {
     let anchors = checker.heads.values().flat_map(|head| &head.anchors).map(|(anchor, _)| anchor);
     let proven = anchors.filter(|anchor| checker.compute_root(anchor.log, anchor.size) == Some(anchor.root));
     checker.proven_sizes = proven.map(|anchor| (anchor.log, anchor.size)).collect();
+    let extended_sizes = withheld::find_extended_sizes(run, final_head, &checker.proven_sizes);
+    for checkpoint in withheld::list_witnessed_checkpoints(run) {
+        let is_stored = checker.compute_root(checkpoint.log, checkpoint.size) == Some(checkpoint.root);
+        if is_stored && extended_sizes.get(&checkpoint.log) >= Some(&checkpoint.size) {
+            let proven_size = checker.proven_sizes.entry(checkpoint.log).or_default();
+            *proven_size = checkpoint.size.max(*proven_size);
+        }
+    }
     let checker = &checker;
     std::thread::scope(|scope| {
         for record in &run.records {

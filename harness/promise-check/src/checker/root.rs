@@ -86,11 +86,13 @@ impl Checker<'_> {
         self.heads.values().any(|head| head.undecided_logs.contains(&log))
     }
 
-    /// A witnessed checkpoint is root-final even if its block is abandoned, so no ruling may orphan a part of it.
+    /// A witnessed checkpoint is root-final even if its block is abandoned, so neither a ruling nor the anchor of a
+    /// withheld tree may orphan a part of it.
     pub(super) fn check_witnessed_checkpoint(&self, name: &str, checkpoint: &Checkpoint) {
         let log = checkpoint.log;
-        let is_orphaned =
-            self.final_head.is_tail_orphaned(log) && self.final_head.get_anchor_size(log) < checkpoint.size;
+        let is_decided = self.final_head.is_tail_orphaned(log)
+            || self.compute_root(log, self.final_head.get_anchor_size(log)).is_none();
+        let is_orphaned = is_decided && self.get_anchored_size(log) < checkpoint.size;
         let is_kept = !is_orphaned && self.compute_root(log, checkpoint.size) == Some(checkpoint.root);
         self.require(Rule::WitnessedIsKept, is_kept, || format!("{name}: {checkpoint:?}"));
     }
