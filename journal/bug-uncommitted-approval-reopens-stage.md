@@ -20,8 +20,10 @@ five validators of every open log are past the last start time, the reader reads
 **A wrong lead.** `has_pending_release` ignores the status of the operation's entry. That is right: validators pass an operation to the gateways at its commit, and the root takes it on its
 signatures, so an orphaned hazard table can still take effect.
 
-**Limits.** A validator that votes for the block and lies about its watermark does not count against three honest voters, but it can hide an entry that has committed and has no receipt yet. A validator's
-clock that steps back lowers its watermark.
+**Second fix.** Two validators that lied about their watermarks could hide an entry that had committed at one honest validator and had no receipt: that validator's watermark passed it, and the next read missed it. A watermark now stays at the first entry without a receipt,
+and an entry with one is on three honest validators. Test: `keep_watermark_at_time_of_committed_block_until_it_has_a_receipt`.
+
+**Limit.** A clock that steps back lowers its validator's watermark. An earlier entry then needs the votes of five such validators, or of three and two faulty ones.
 
 **Cost.** On an idle log the stage is terminal 30 s later. Reading a command in the 48 hours after it has ended unapproved takes two more round trips. The request is new, so a validator of an
 earlier release closes the connection on it, and the stage stays open; clients are upgraded after the centers.

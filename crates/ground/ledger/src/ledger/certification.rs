@@ -3,7 +3,7 @@
 use super::{Ledger, LedgerError};
 use crate::{Effect, LedgerLog, Message, Share, SyncId, ValidatorMask};
 use orbital_merkle::compute_root;
-use orbital_protocol::{Hash, Receipt, ValidatorId, codec};
+use orbital_protocol::{Hash, MissionTime, Receipt, ValidatorId, codec};
 use std::{sync::Arc, time::Duration};
 
 /// While no client waits, one receipt per interval is verified instead of one per block.
@@ -125,10 +125,19 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
             receipt.checkpoint
         );
         self.shares.remove_shares_up_to(receipt.checkpoint.size);
+        while self.uncertified_times.pop_front_if(|(size, _)| *size <= receipt.checkpoint.size).is_some() {}
         self.request_shares_at = None;
         let sync_id = self.replica.persist_application_record(codec::encode(&receipt));
         self.unsynced_receipts.push_back((sync_id, Arc::new(receipt)));
         self.drain_replica();
+    }
+
+    /// Call it after the log has grown by entries that are no older than `min_time`.
+    pub(super) fn record_uncertified_append(&mut self, min_time: MissionTime) {
+        let replayed_size = self.replayed_receipt.as_ref().map_or(0, |receipt| receipt.checkpoint.size);
+        if self.get_size() > self.get_certified_size().max(replayed_size) {
+            self.uncertified_times.push_back((self.get_size(), min_time));
+        }
     }
 
     pub(super) fn publish_synced_receipts(&mut self, synced_id: SyncId) {

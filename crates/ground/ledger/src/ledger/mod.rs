@@ -140,6 +140,8 @@ pub struct Ledger<Log, ReplyAddress> {
     unsynced_receipts: VecDeque<(SyncId, Arc<Receipt>)>,
     /// The largest receipt of an earlier run, which each snapshot keeps until this run has a larger one.
     replayed_receipt: Option<Receipt>,
+    /// For each append that no receipt covers, the size after it and a lower bound on the times of its entries.
+    uncertified_times: VecDeque<(u64, MissionTime)>,
     deferred_shares: Vec<(ValidatorId, Share)>,
     send_shares_at: Option<Duration>,
     has_new_shares: bool,
@@ -215,6 +217,7 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
             receipt: None,
             unsynced_receipts: VecDeque::new(),
             replayed_receipt,
+            uncertified_times: VecDeque::new(),
             deferred_shares: Vec::new(),
             send_shares_at: None,
             has_new_shares: false,
@@ -222,6 +225,7 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
             request_shares_at: None,
             transfer: None,
         };
+        ledger.record_uncertified_append(MissionTime::ZERO);
         ledger.sign_durable_checkpoint()?;
         Ok(ledger)
     }
@@ -354,7 +358,8 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
 
     pub fn get_block_times(&self) -> BlockTimes {
         let earliest_uncommitted = self.replica.list_uncommitted_payloads().map(|batch| batch.time).min();
-        BlockTimes { last_committed: self.log.get_last_time(), earliest_uncommitted }
+        let earliest_uncertified = self.uncertified_times.front().map(|(_, time)| *time);
+        BlockTimes { last_committed: self.log.get_last_time(), earliest_uncommitted, earliest_uncertified }
     }
 
     pub fn get_rejected_blocks(&self) -> &RejectedBlocks {

@@ -201,6 +201,7 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
         };
         let appended = self.log.append_batch(batch.time, submissions)?;
         assert!(appended.size <= id.position, "size {} exceeds the committed block {id:?}", appended.size);
+        self.record_uncertified_append(batch.time);
         self.admission.window.record_block(batch.get_weight(), batch.waiting_validators);
         for submission in submissions {
             self.admission.mark_committed(

@@ -61,6 +61,7 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
         let Some(transfer) = self.transfer.as_mut().filter(|transfer| end_index <= transfer.get_target_size()) else {
             return;
         };
+        let min_time = self.log.get_last_time();
         let appended = match self.log.append_records(records) {
             Ok(Some(appended)) => appended,
             // A block was committed during the fetch.
@@ -69,6 +70,7 @@ impl<Log: LedgerLog, ReplyAddress> Ledger<Log, ReplyAddress> {
         };
         transfer.progress_at = self.now;
         transfer.unsynced_bytes += codec::get_encoded_size(&records);
+        self.record_uncertified_append(min_time);
         self.finish_fetched_append(appended);
     }
 

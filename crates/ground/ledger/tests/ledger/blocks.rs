@@ -274,3 +274,23 @@ fn keep_watermark_at_time_of_block_until_it_commits() {
     assert_eq!(watermarks, [block_time; 7]);
     assert_eq!(list_watermarks(&network), [MissionTime(network.get_mission_time().0 - 30_000); 7]);
 }
+
+#[test]
+fn keep_watermark_at_time_of_committed_block_until_it_has_a_receipt() {
+    let get_watermark = |network: &Network| {
+        network.ledgers[&LEADER].get_block_times().compute_watermark(&Limits::default(), network.get_mission_time())
+    };
+    let mut network = Network::start(1);
+    network.advance_time(60_000);
+    network.filter = Box::new(|_, _, message| (!matches!(message, Message::Share(_))).then_some(message));
+    let block_times = [0, 1].map(|sequence| {
+        network.submit_at(LEADER, network.create_submission(CLIENTS[0], sequence, 8));
+        network.advance_time(60_000);
+        network.ledgers[&LEADER].get_block_times().last_committed
+    });
+    assert!(block_times[0] < block_times[1]);
+    assert_eq!(get_watermark(&network), block_times[0]);
+    network.filter = Box::new(|_, _, message| Some(message));
+    network.advance_time(60_000);
+    assert_eq!(get_watermark(&network), MissionTime(network.get_mission_time().0 - 30_000));
+}
