@@ -4,6 +4,7 @@
 //! decision has been sent, and its release by a briefing until the decision is on board.
 
 use super::bundles::{HeldBundle, Priority};
+use super::session::CourierSession;
 use super::{Courier, OVERDUE_MS, SessionKind, Tag};
 use crate::gate::get_command;
 use orbital_protocol::*;
@@ -62,6 +63,32 @@ impl Courier {
     /// Lists what a briefing for `target` must not release: each such member, with the tag of its decision.
     pub(super) fn list_announced_decisions(&self, target: NodeId) -> impl Iterator<Item = (CommandId, Option<Tag>)> {
         self.list_undelivered_exclusions(target).map(|(member, decision)| (member, Some(Tag::from_decision(decision))))
+    }
+
+    /// Returns whether `order` confirms a member of a group, and another member may have run unknown to the confirmed boot. A gate on
+    /// an old disk cannot wait for a member that it lacks, so a gateway delivers that member first, whatever the signers have checked.
+    pub(super) fn awaits_other_member(&self, now: MissionTime, session: &CourierSession, order: &CommandOrder) -> bool {
+        let (CommandAction::Confirm { boot, .. }, Some(command)) = (&order.action, order.compute_confirmed_id()) else {
+            return false;
+        };
+        let target = order.satellite;
+        let confirmed = self.bundles.find_bundle(command).map(HeldBundle::get_order);
+        let group_id = confirmed.and_then(CommandOrder::get_group_id).unwrap_or(command);
+        let is_known = |member: CommandId| {
+            let mut reports =
+                self.outcomes.get_store(target).into_iter().flat_map(|store| store.list_command_reports(member));
+            reports.any(|held| held.point.is_some_and(|point| point.boot == *boot))
+                || self.outcomes.has_ended(target, member)
+                || session.inventory.contains(&Tag::from_command(target, member))
+        };
+        self.bundles.list_target_entries(target).any(|(member, held)| {
+            let other = held.get_order();
+            *member != command
+                && other.get_group_id() == Some(group_id)
+                && !other.action.is_control()
+                && other.get_start_time() <= now
+                && !is_known(*member)
+        })
     }
 
     /// Removes from `candidates` each member that another of them ends. It is listed again once that one has been sent.

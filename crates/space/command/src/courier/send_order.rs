@@ -134,12 +134,14 @@ impl Courier {
             return Vec::new();
         }
         let withheld = self.list_withheld_commands(session, target);
+        let is_uplink = self.config.node.is_center() && peer.is_satellite();
         let missing =
             self.bundles.list_target_entries(target).filter(|(_, held)| !session.known.contains(&held.exchange_tag));
         let missing = missing.filter(|(command, held)| {
             let signed = get_command(&held.bundle);
             self.is_repetition_due(peer, session, held.received_at)
                 && !withheld.contains(&signed.order.compute_confirmed_id().unwrap_or(**command))
+                && !(is_uplink && self.awaits_other_member(now, session, &signed.order))
                 && (!self.is_cancelled(**command, signed) || self.is_evidence_due(session, **command, signed))
         });
         let mut candidates = Vec::from_iter(missing.map(|(command, held)| (*command, held.clone())));

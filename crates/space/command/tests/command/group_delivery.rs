@@ -1,5 +1,6 @@
 //! How a courier delivers decisions and countersignatures, and the outcomes that a group waits for.
 
+use crate::cancellation_delivery::{create_current_boot, report_acceptances};
 use crate::groups::{create_member, create_selection};
 use crate::{courier::*, ledger::*, satellite::*};
 use OutcomeKind::*;
@@ -186,4 +187,31 @@ fn send_countersigned_copy_to_a_target_that_lists_its_command() {
     gateway.handle_message(now, TARGET, inventory, true);
     let messages = Vec::from_iter(std::iter::from_fn(|| gateway.poll_message(now, TARGET, Urgency::Normal)));
     assert_eq!(list_sent_indexes(&messages), [[copy.index]]);
+}
+
+/// An earlier boot has accepted the replacement, and may have run it. The confirmed boot has a disk without it.
+#[test]
+fn withhold_confirmation_until_its_boot_knows_each_member_that_may_have_run() {
+    let mut ledger = Ledger::new();
+    let original = create_timed_burn(1, from_hours(1), Some(from_hours(9).0));
+    let replacement = create_member(2, 2, &[&original], false);
+    let confirmation = original.create_confirmation([0; 16], create_current_boot(), CommandClass::Hazardous);
+    let bundles = [&original, &replacement, &confirmation].map(|order| ledger.finalize_order(order));
+    let earlier_boot = BootId::derive(&[1; 32]);
+    for (boot, now, is_listed, is_sent) in [
+        (earlier_boot, from_hours(3), false, false),
+        (create_current_boot(), from_hours(3), false, true),
+        (earlier_boot, from_hours(3), true, true),
+        (earlier_boot, from_minutes(90), false, true),
+    ] {
+        let mut gateway = create_gateway(&ledger, &bundles);
+        report_acceptances(&ledger, &mut gateway, boot, &[&bundles[1]]);
+        gateway.open_session(now, TARGET, SessionKind::TwoWayPass);
+        let tags = Vec::from_iter(is_listed.then(|| Tag::from_order(&replacement)));
+        gateway.handle_message(now, TARGET, CourierMessage::Inventory { tags, is_starting: false }, true);
+        let messages = Vec::from_iter(std::iter::from_fn(|| gateway.poll_message(now, TARGET, Urgency::Normal)));
+        let indexes = list_sent_indexes(&messages).concat();
+        assert_eq!(indexes.contains(&bundles[2].index), is_sent, "{boot:?}, {now}, {is_listed}");
+        assert_eq!(indexes.contains(&bundles[1].index), !is_listed);
+    }
 }
