@@ -1,5 +1,6 @@
 //! Judges the signatures of a command under the registry of its time.
 
+use crate::report::MAX_PENDING_PERIOD_MS;
 use crate::{FleetKeys, LoggedEntry};
 use orbital_protocol::*;
 use serde::{Deserialize, Serialize};
@@ -76,6 +77,9 @@ pub(crate) enum RegistryScope {
     HeadWithReplacedKeys,
     /// The newest at the time of logging.
     Logging,
+    /// The same, and for the approval of a hazardous command also those before the operations that may have been pending then.
+    /// A client logs only an approval that is valid under its head, so that is evidence of such a registry. A single signature is not.
+    LoggingOrPending,
     /// The closest to the time of logging that authorizes it. This is for a command that a gate has admitted, since a
     /// satellite learns of a change of the registry hours after it is logged.
     Closest,
@@ -89,11 +93,13 @@ impl FleetKeys<'_> {
         scope: RegistryScope,
     ) -> Option<(LoggedCopy<'a>, Authorization)> {
         let context = self.verifier.get_context();
-        let distance_count = if scope == RegistryScope::Closest { self.registries.get_versions().len() } else { 1 };
-        for distance in 0..distance_count {
-            for copy in copies {
+        let distance_counts = Vec::from_iter(copies.iter().map(|copy| self.count_registries(copy, scope)));
+        for distance in 0..distance_counts.iter().copied().max()? {
+            for (copy, _) in copies.iter().zip(&distance_counts).filter(|(_, count)| distance < **count) {
                 let registry = self.select_registry(copy, scope, distance);
-                if copy.command.authorize(context, &registry).is_ok() {
+                let needs_approval = scope == RegistryScope::LoggingOrPending && distance > 0;
+                let result = copy.command.authorize(context, &registry);
+                if result.is_ok_and(|class| class == CommandClass::Hazardous || !needs_approval) {
                     return Some((*copy, Authorization::new(copy.command, &registry, true)));
                 }
             }
@@ -139,6 +145,24 @@ impl FleetKeys<'_> {
             signers.extend(signer.filter(|signer| !signers.contains(signer)));
         }
         signers
+    }
+
+    fn count_registries(&self, copy: &LoggedCopy<'_>, scope: RegistryScope) -> usize {
+        let versions = self.registries.get_versions();
+        let may_be_pending = |version: &&RegistryVersion| {
+            (version.earliest_time..version.earliest_time.add_ms(MAX_PENDING_PERIOD_MS)).contains(&copy.logged_at)
+        };
+        // Validators refuse a principal from the entry of its revocation on.
+        let is_listed =
+            |(id, _): &(PrincipalId, _)| self.registries.get_registry_at(copy.logged_at).principals.contains_key(id);
+        let signatures = &copy.command.signatures;
+        match scope {
+            RegistryScope::Closest => versions.len(),
+            RegistryScope::LoggingOrPending if signatures.len() > 1 && signatures.iter().all(is_listed) => {
+                1 + versions.iter().skip(1).filter(may_be_pending).count()
+            }
+            _ => 1,
+        }
     }
 
     fn select_registry(&self, copy: &LoggedCopy<'_>, scope: RegistryScope, distance: usize) -> Cow<'_, Registry> {

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 /// No root block has a time. If no later epoch dates the end of a log, the operation that ended it counts as final this
 /// long after it was logged.
-const MAX_PENDING_PERIOD_MS: u64 = 2 * 86_400_000;
+pub(crate) const MAX_PENDING_PERIOD_MS: u64 = 2 * 86_400_000;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct LogCoverage {

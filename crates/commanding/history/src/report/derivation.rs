@@ -40,7 +40,7 @@ impl CommandReport {
         // A gateway sends a copy for as long as the operation that voids it is pending, also if that was logged first.
         let end_time = order.get_start_deadline().max(issued_at);
         let may_be_sent = has_uplink || keys.was_routine(order, issued_at, end_time);
-        let former_scope = if may_be_sent { RegistryScope::Closest } else { RegistryScope::Logging };
+        let former_scope = if may_be_sent { RegistryScope::Closest } else { RegistryScope::LoggingOrPending };
         let is_recovery = keys.registries.get_head_registry().is_recovery_order(order);
         let was_unsent =
             has_only_refusals && deliveries.iter().all(|delivery| delivery.time > order.get_start_deadline());

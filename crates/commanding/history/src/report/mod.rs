@@ -6,8 +6,8 @@ mod group;
 mod repetition;
 mod requests;
 
-pub(crate) use coverage::LogCoverage;
 pub use coverage::may_have_lost_tail;
+pub(crate) use coverage::{LogCoverage, MAX_PENDING_PERIOD_MS};
 pub use group::{CommandGroup, GroupOrder};
 pub use requests::CommandRequest;
 
@@ -210,7 +210,7 @@ impl CommandReport {
     }
 
     /// Returns whether it is under way or held, and its last start time has not passed.
-    pub(crate) fn is_waiting(&self, now: MissionTime) -> bool {
+    pub fn is_waiting(&self, now: MissionTime) -> bool {
         let is_held = self.stage == CommandStage::Reported(OutcomeKind::Held);
         (self.stage.is_under_way() || is_held) && now <= self.command.order.get_start_deadline()
     }

@@ -330,14 +330,25 @@ fn allow_no_forecast_after_new_approval_while_target_may_hold_voided_copy() {
     }
 }
 
-/// Open bug: `journal/bug-stage-goes-back-under-pending-operation.md`. The approval is logged after the rotation, which
-/// takes effect later.
+/// The approval is logged after the rotation, which takes effect later.
 #[test]
-#[should_panic(expected = "the stage has gone back")]
 fn keep_stage_of_burn_that_is_approved_during_a_key_rotation() {
     let mut ledger = Ledger::new();
     let key = ledger.fleet.create_signer(KeyOwner::Principal(PrincipalId(50))).get_ed25519_key();
     ledger.apply_governance(change_approver(&ledger, |principal| principal.key = key));
     let burn = ledger.log_burn(HOME);
-    assert_ne!(ledger.create_report(&burn).stage, AwaitingApproval, "the stage has gone back");
+    let report = ledger.create_report(&burn);
+    assert_ne!(report.stage, AwaitingApproval, "the stage has gone back");
+    assert_eq!((report.is_authorized, report.get_copy_stage(), report.signers.len()), (false, AwaitingApproval, 2));
+}
+
+/// Open bug: `journal/bug-stage-goes-back-under-pending-operation.md`. The command is logged after the table, which takes effect later.
+#[test]
+#[should_panic(expected = "the stage has gone back")]
+fn keep_stage_of_command_that_is_issued_while_a_hazard_table_is_pending() {
+    let mut ledger = Ledger::new();
+    ledger.apply_governance(GovernanceAction::SetHazardTable { table: HazardTable { routine: Vec::new() } });
+    let command = ledger.create_order(HOUSEKEEPING_APID);
+    ledger.log_order(HOME, &command, &[OPERATOR]);
+    assert_ne!(ledger.create_report(&command).stage, AwaitingApproval, "the stage has gone back");
 }
