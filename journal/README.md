@@ -239,9 +239,11 @@ Each area starts with its most important decision.
 - [A burn on board whose entry was lost had no conflicts, and was voided in silence](bug-index-omits-copies.md)
 - [A campaign's step 100 days after its predecessor never ran](bug-late-campaign-step.md)
 - [Principals that were limited to routine commands ended a burn](bug-limited-principals-end-burn.md)
+- [A list read as complete without the orphaned entries of a slow holder](bug-list-omits-entries-of-slow-holder.md)
 - [A burn waited for a predecessor whose record was lost](bug-lost-predecessor.md)
 - [A new command overtook an overdue one after a restart](bug-new-command-overtakes-overdue-one.md)
 - [A carrier started a successor that another operator had cancelled](bug-one-way-carrier-starts-cancelled-successor.md)
+- [A status denied a run after an unplanned one-way pass](bug-one-way-pass-hides-run.md)
 - [Another operator's commands moved a backlog ahead of a timed command](bug-other-operator-promotes-backlog.md)
 - [A cancelled burn ran after a pause that began in the flight software](bug-pause-in-flight-software.md)
 - [A cancelled burn ran after a pause or a full disk](bug-pause-runs-cancelled-burn.md)
@@ -274,6 +276,7 @@ Each area starts with its most important decision.
 - [A packet without a secondary header passed a PUS rule as routine](bug-secondary-header-flag.md)
 - [A command overtook an earlier one in a pass](bug-shared-proof-reorders-commands.md)
 - [Limited signers could not cancel, select or confirm what they had approved](bug-signers-cannot-act-on-own-command.md)
+- [Simultaneous approvals of overlapping burns both passed](bug-simultaneous-approvals-miss-conflict.md)
 - [A cancellation was void on a node that had never seen its key](bug-skipped-key-voids-cancellation.md)
 - [Staged images kept an urgent software load from its satellite](bug-staged-images-block-urgent-load.md)
 - [A gateway that started before its WAN released a cancelled burn](bug-started-gateway-ignores-other-centers.md)
@@ -314,6 +317,7 @@ Each area starts with its most important decision.
 - [A forecast ignores that a slow uplink cannot carry a command in one pass](bug-forecast-ignores-slow-uplink.md)
 - [Forecasts were confident and hours early during a view change](bug-forecast-ignores-view-change.md)
 - [A replacement or selection read 100%, and the command that it should end ran](bug-forecast-of-decision-ignores-readiness.md)
+- [A load's forecast omitted the images ahead of it](bug-forecast-omits-other-images.md)
 - [A held burn read `accepted`, and could not be confirmed](bug-held-reads-accepted.md)
 - [A spliced history proof omitted the approver whose signature let a burn run](bug-history-hides-countersigner.md)
 - [Reports and proofs named an approver on whose signature a burn had not run](bug-history-names-revoked-approver.md)
@@ -350,6 +354,7 @@ Each area starts with its most important decision.
 - [`command images` listed the earlier of two loads](bug-status-lists-earlier-image.md)
 - [A command's status missed a pending operation that voids it](bug-status-misses-pending-operations.md)
 - [`command status` read 100% for a command whose campaign could not be approved](bug-status-omits-blocked-campaign.md)
+- [A status omitted a pending revocation that a slow log held](bug-status-takes-timeout-for-no-operation.md)
 - [The burn of a stopped center had no alert](bug-stopped-center-has-no-alert.md)
 - [A cancellation that no gateway had was expected in time](bug-stranded-cancellation-reads-in-time.md)
 - [A terminal `orphaned` changed to `cancelled`](bug-terminal-stage-of-orphaned-command.md)
@@ -580,6 +585,7 @@ Each area starts with its most important decision.
 - [The mission gate acted on its saved root head](bug-mission-gate-stale-head.md)
 - [The mission gate lost digests, telecommands and telemetry without a count](bug-mission-gate-uncounted-losses.md)
 - [Readers could not sign in at common OIDC providers](bug-oidc-providers-refused.md)
+- [The attachment of an orphaned order read as not found](bug-orphaned-attachment-is-not-found.md)
 - [A mission gate did not restart on a full disk](bug-outbox-fails-to-open-on-full-disk.md)
 - [An outbox refused a large batch for ever](bug-outbox-large-batch.md)
 - [An outbox released an entry on the leaf of another process](bug-outbox-shared-key.md)

@@ -9,6 +9,6 @@
 **Rejected,** by reading. Consent whenever a center is down: for the length of an outage operators would pass the option always, which also waives the conflicts that are known.
 Consent in the order, checked on board: a partition hides the other approval from both signers, so the gate could only hold one of two approved burns until a further pass, and miss it.
 
-**Cost.** One read of a mirror per satellite while a center is down. Approvals that are simultaneous, or that a partition keeps from the mirror, still miss each other.
+**Cost.** One read of a mirror per satellite while a center is down. Approvals that a partition keeps from the mirror still miss each other. Simultaneous ones needed [a later fix](bug-simultaneous-approvals-miss-conflict.md).
 
 **Test.** `check_conflicts_again_once_an_approval_is_void` in `orbital-history`, and `find_conflict_of_stopped_center_at_its_mirror` in `tests/client_cli`.

@@ -8,7 +8,7 @@
 
 **Rejected.** Adding the base plan's passes: a planner's earlier additions and unplanned contacts remain. Removing the forecast too: operators need it most while a station is down.
 
-**Limit.** An unplanned one-way pass of a gateway that answers the reader, and reaches no ledger, is not seen.
+**Limit.** An unplanned one-way pass of a gateway that answers the reader, and reaches no ledger, needed [a later fix](bug-one-way-pass-hides-run.md).
 
 **Cost.** While a gateway is down, every ready and due command has `is_run_unknown`.
 

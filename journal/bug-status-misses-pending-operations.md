@@ -10,7 +10,7 @@
 
 **Rejected.** Calling `collect_pending_state`: a silent center would delay each status by 8 s.
 
-**Cost.** Each forecast reads all governance entries of the active logs, for up to 1 s. A slower log is skipped without a warning.
+**Cost.** Each forecast reads all governance entries of the active logs, for up to 1 s. A slower log was skipped without a warning, until [a later fix](bug-status-takes-timeout-for-no-operation.md).
 A mission gate's classification of packets (up to 2 s) and the checks of plan changes had the same fault, and read the logs while a gateway is full.
 
 **Tests.** `warn_of_voiding_operation_that_a_full_gateway_does_not_hold`, `warn_of_voiding_operation_while_another_gateway_is_silent`, `warn_of_logged_voiding_operation_that_no_gateway_holds`,

@@ -15,7 +15,7 @@ for that one input. Each fix below adds a second source, or stops.
 | A backup by 59c83e23 lacks a last epoch, and the operations that explain it | The operator, by `--allow-absent-last-epoch` | The earlier guess from the stored heads |
 | A write-ahead log of 59c83e23 may be of another branch | The root's record of the fork. That release stored no receipt there, so peers supply all that can be proven | Refusing without a known fork: it drops acknowledged entries |
 
-**Limits.** A holder that takes over 0.5 s to list its entries is left out. `relog` skips keys with over 4,096 recent submissions, and centers that are down;
+**Limits.** A holder that takes over 0.5 s to list its entries is left out, and [now named](bug-list-omits-entries-of-slow-holder.md). `relog` skips keys with over 4,096 recent submissions, and centers that are down;
 the result is a second copy, never a lost one.
 
 **Cost.** `orbital get` waits up to 1 s for a silent center, and the last page of a log with branches 0.5 s. `relog` makes one lookup per log and key that may submit. None of this was timed.

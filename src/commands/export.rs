@@ -53,7 +53,7 @@ async fn write_export(session: &ClientSession, arguments: &Arguments) -> anyhow:
         blobs.insert(id, bytes.with_context(|| format!("cannot download the dictionary {}", id.digest))?);
     }
     let reads = stream::iter(list_attachments(&history)).map(async |id| {
-        Some((id, client.find_attachment(id.digest).await?.entry.leaf.entry.get_attachment()?.to_vec()))
+        Some((id, client.find_attachment(id.digest).await.ok()??.entry.leaf.entry.get_attachment()?.to_vec()))
     });
     blobs.extend(reads.buffered(CONCURRENT_READ_COUNT).collect::<Vec<_>>().await.into_iter().flatten());
     let ProofTimestamps { file, unstamped_count, authority_error } =

@@ -74,5 +74,8 @@ pub async fn relog_orphaned_entries(
         omission_count == 0,
         "{report} Further entries may have no copy (warning count: {omission_count}), and a repeated call tries them again"
     );
+    if let Err(error) = client.mark_relog_complete(session.center, log).await {
+        eprintln!("warning: the console's alert for {log} stays until a repeated call: {error}");
+    }
     Ok(report)
 }

@@ -70,3 +70,42 @@ fn find_conflict_of_stopped_center_at_its_mirror() {
     assert!(error.contains(&first) && error.contains("--allow-conflicts"), "{error}");
     get_stdout(approve_burn(&separate));
 }
+
+#[test]
+fn approve_only_one_of_two_overlapping_burns_at_a_time() {
+    let cluster = TestCluster::create_with_passes(2);
+    get_stdout(cluster.run_orbital("cluster up --only validator,gateway"));
+    let issue_burns = |day: u32| {
+        [1001, 1002].map(|center| {
+            let burn =
+                format!("--satellite 3 --apid 0x100 --data 01 --valid-for 25d --tolerance 12h --execute-at +{day}d");
+            cluster.run_json(&format!("command issue {burn} --center {center}"))["id"].as_str().unwrap().to_owned()
+        })
+    };
+    let approve_burn =
+        |id: &str, center: u16| cluster.run_client(&format!("command approve {id} --as operator-2 --center {center}"));
+
+    // The first approval has passed its check, and is not logged yet.
+    let [first, second] = issue_burns(20);
+    cluster.run_operator(async |client| {
+        let center = orbital_protocol::NodeId::FIRST_CENTER;
+        let report = client.get_command_report(center, first.parse().unwrap()).await.unwrap();
+        let announcement =
+            client.check_conflicts(center, std::slice::from_ref(&report), report.logged_at).await.unwrap();
+        let error = get_error(approve_burn(&second, 1002));
+        assert!(error.contains(&first) && error.contains("someone is approving"), "{error}");
+        announcement.withdraw_commands().await;
+    });
+    // Neither a withdrawn nor a refused approval keeps its announcement.
+    get_error(cluster.run_client(&format!("command approve {first}")));
+    get_stdout(approve_burn(&second, 1002));
+
+    for day in [10, 12, 14] {
+        let [first, second] = issue_burns(day);
+        let outputs = std::thread::scope(|scope| {
+            let other = scope.spawn(|| approve_burn(&first, 1001));
+            [approve_burn(&second, 1002), other.join().unwrap()]
+        });
+        assert!(!outputs.iter().all(|output| output.status.success()), "{outputs:?}");
+    }
+}

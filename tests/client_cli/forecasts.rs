@@ -101,3 +101,17 @@ fn forecast_no_command_of_campaign_that_cannot_be_approved() {
         (&json!("unapprovable"), &Value::Null)
     );
 }
+
+#[test]
+fn forecast_load_behind_the_image_of_an_unrelated_command() {
+    let cluster = start_ground();
+    // The first image needs ten passes, or over six hours.
+    cluster.write_file("large.bin", vec![7; 8_000_000]);
+    cluster.write_file("small.bin", vec![8; 400_000]);
+    let large = cluster.approve_new_command("--satellite 3 --image large.bin --valid-for 20h");
+    let small = cluster.approve_new_command("--satellite 3 --image small.bin --valid-for 20h");
+    let unaffected = cluster.approve_new_command("--satellite 2 --image small.bin --valid-for 20h");
+    let [large, small, unaffected] = [large, small, unaffected]
+        .map(|id| wait_for_forecast(&cluster, &id)["executed"]["expected_ms"].as_u64().unwrap());
+    assert!(unaffected < large && large < small, "{unaffected}, {large}, {small}");
+}

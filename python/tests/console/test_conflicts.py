@@ -1,5 +1,6 @@
 """Conflicts, consent and attachments through Python, HTTP and the console."""
 
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -41,3 +42,18 @@ def test_approve_conflict_with_consent(deployment: Deployment, operator: Client,
         third = operator.issue_command(satellite, BURN, **later)
         approver.approve_command(third, allow_conflicts=True)
         assert sorted(operator.get_command(first).conflicts) == sorted([second, third])
+
+
+def test_approve_at_most_one_of_two_simultaneous_burns(two_center_deployment: Deployment) -> None:
+    deployment = two_center_deployment
+    operator = deployment.create_client("operator-1")
+    approvers = [deployment.create_client("operator-2", center=center) for center in (1001, 1002)]
+    for day in (5, 7, 9):
+        start_ms = operator.get_overview()["time_ms"] + day * 86_400_000
+        burns = [
+            operator.issue_command(1, BURN, execute_at_ms=start_ms, valid_for_ms=10 * 86_400_000) for _ in range(2)
+        ]
+        with ThreadPoolExecutor() as executor:
+            approvals = [executor.submit(Client.approve_command, *pair) for pair in zip(approvers, burns, strict=True)]
+        errors = [error for approval in approvals if (error := approval.exception())]
+        assert errors and all("conflict" in str(error) for error in errors), errors

@@ -27,7 +27,10 @@ def test_show_deadline_and_burn_of_selection_and_that_default_will_run(real_time
     start_review(page, deployment, "operator-2", selection, "Approve")
     page.expect_text(".order", "software-load of")
     page.expect_text("#review", "It must be on board and ready by")
-    approver.select_command(alternative)
+    signer = page.pair_signer(deployment, "operator-2")
+    page.click_button("Sign", "#review")
+    terminal_text = signer.answer_prompt()
+    assert "software-load of 8000000 bytes" in terminal_text and "It must be on board and ready by" in terminal_text
     wait_until(lambda: operator.get_command(default).explanation["is_decision_late"])
     page.open_command(default)
     page.expect_text("#stage", "will run")

@@ -75,6 +75,8 @@ def test_prove_and_explain_burn_of_closed_epoch_and_name_each_next_step(two_cent
 
     deployment.replace_validators(1002)
     page.expect_text("#summary", "orbital relog 1002 0")
+    deployment.run_orbital("relog", 1002, 0)
+    page.wait_until(lambda: "orbital relog" not in page.get_text("#summary"), "the end of the alert")
 
 
 def test_count_successors_of_cancelled_command_as_stopped(slow_deployment, page):

@@ -59,12 +59,10 @@ pub fn run_command(Arguments { action, client }: Arguments) -> anyhow::Result<()
         Action::Status(arguments) => report_campaign(session, arguments).await,
         Action::Approve(ApproveArguments { track: arguments, allow_conflicts }) => {
             let reports = session.client.get_campaign_reports(session.center, arguments.id).await?;
-            if !allow_conflicts {
-                require_no_conflict(session, &reports).await?;
-            }
+            let announcement = require_no_conflict(session, &reports, allow_conflicts).await?;
             let submitter = session.client.open_submitter(session.center);
-            let count =
-                session.await_receipt(&submitter, submitter.approve_campaign(&reports, session.get_time()?)).await?;
+            let approval = announcement.run_approval(submitter.approve_campaign(&reports, session.get_time()?));
+            let count = session.await_receipt(&submitter, approval).await?;
             eprintln!("signed {count} of {} commands", reports.len());
             session.finish_logged_order("campaign", arguments, report_campaign(session, arguments).await)
         }

@@ -19,7 +19,7 @@ pub fn read_attachments(paths: &[PathBuf]) -> anyhow::Result<(Vec<Attachment>, V
 
 pub async fn summarize_attachments(session: &ClientSession, order: &CommandOrder) -> Vec<AttachmentSummary> {
     let summarize_file = async |attachment: &Attachment| {
-        let proven = session.client.find_attachment(attachment.content.digest).await;
+        let proven = session.client.find_attachment(attachment.content.digest).await.ok().flatten();
         AttachmentSummary::new(attachment, proven.as_ref().and_then(|proven| proven.entry.leaf.entry.get_attachment()))
     };
     join_all(order.list_attachments().iter().take(MAX_ATTACHMENT_COUNT).map(summarize_file)).await
@@ -34,6 +34,7 @@ pub async fn save_attachments(session: &ClientSession, id: CommandId, output_dir
         let name = &attachment.name;
         let proven = session.client.find_attachment(attachment.content.digest).await;
         let proven = proven.with_context(|| format!("no center that answers has attachment {name:?}"))?;
+        let proven = proven.with_context(|| format!("no center has attachment {name:?}"))?;
         let bytes = proven.entry.leaf.entry.get_attachment().expect("the entry has the attachment's digest");
         let proof = proven.proof.to_json();
         for (name, bytes) in [(name.clone(), bytes), (format!("{name}.proof.json"), proof.as_bytes())] {

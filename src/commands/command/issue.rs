@@ -171,15 +171,15 @@ pub async fn approve_command(session: &ClientSession, id: CommandId, allows_conf
     // An operator signs the packets of its mission gate.
     session.require_role(Role::Operator).or_else(|_| session.require_role(Role::Approver))?;
     let report = session.client.get_command_report(session.center, id).await?;
-    if !report.command.signatures.is_empty() {
+    let is_approval = !report.command.signatures.is_empty();
+    if is_approval {
         session.require_role(Role::Approver)?;
-        if !allows_conflicts {
-            require_no_conflict(session, std::slice::from_ref(&report)).await?;
-        }
     }
+    let announcement =
+        require_no_conflict(session, std::slice::from_ref(&report), allows_conflicts || !is_approval).await?;
     let submitter = session.client.open_submitter(session.center);
     let approval = async {
-        match submitter.approve_command(report.command).await {
+        match announcement.run_approval(submitter.approve_command(report.command)).await {
             Err(ClientError::CommandRefused(refusal @ CommandRefusal::AlreadyApproved { .. })) => {
                 eprintln!("{refusal}");
                 Ok(())
@@ -191,9 +191,17 @@ pub async fn approve_command(session: &ClientSession, id: CommandId, allows_conf
 }
 
 /// Another refusal takes precedence, since consent would not help.
-pub async fn require_no_conflict(session: &ClientSession, reports: &[CommandReport]) -> anyhow::Result<()> {
+pub async fn require_no_conflict(
+    session: &ClientSession,
+    reports: &[CommandReport],
+    allows_conflicts: bool,
+) -> anyhow::Result<orbital_client::ApprovalAnnouncement> {
     let now = session.get_time()?;
-    let Err(error) = session.client.check_conflicts(session.center, reports, now).await else { return Ok(()) };
+    let checked_reports = if allows_conflicts { &[] } else { reports };
+    let error = match session.client.check_conflicts(session.center, checked_reports, now).await {
+        Ok(announcement) => return Ok(announcement),
+        Err(error) => error,
+    };
     let signer = session.client.fetch_signer_context(session.center, now).await?;
     match reports {
         [report] if report.command.order.extensions.campaign.is_none() => drop(signer.check_approval(report, None)?),

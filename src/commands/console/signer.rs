@@ -93,11 +93,19 @@ impl ConsoleSigner<'_> {
         };
         let text = format.format_view(view)?;
         println!("  command    {}\n{}", view.order.compute_id(), text.split_once('\n').unwrap_or_default().1);
-        if let [target] = view.order.list_target_ids()[..] {
+        // A selection of none shows the first command of its group, and its deadline.
+        let named_ids = match view.order.action {
+            CommandAction::Select { choice } => Vec::from_iter(choice.or(view.order.get_group_id())),
+            _ => view.order.list_target_ids(),
+        };
+        if let [target] = named_ids[..] {
             match timeout(READ_TIMEOUT, session.client.get_command_report(session.center, target)).await {
                 Ok(Ok(report)) => {
                     let views = CommandView::decode_orders(session, &[&report.command.order]).await;
                     println!("It names this command, which is {}:\n{}", report.stage, format_row(&views[0], &format));
+                    if let Some(deadline) = report.find_draft_deadline(view.order) {
+                        println!("It must be on board and ready by {}.", format.utc.format_time(deadline));
+                    }
                 }
                 _ => println!("WARNING: command {target}, which it names, could not be read."),
             }

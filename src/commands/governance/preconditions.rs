@@ -236,8 +236,9 @@ pub async fn check_voided_changes(session: &ClientSession, before: &Registry, af
         let mut start = EntryLocation { log, index: 0 };
         let mut end_index = None;
         while start.index < end_index.unwrap_or(u64::MAX) {
-            let page =
-                tokio::time::timeout(PAGE_TIMEOUT, client.collect_bounded_entries(start, &mut end_index)).await??;
+            let page = tokio::time::timeout(PAGE_TIMEOUT, client.collect_bounded_entries(start, &mut end_index))
+                .await??
+                .entries;
             start.index = page.last().map_or(u64::MAX, |(last, _)| last.index + 1);
             for (_, proven) in page {
                 if let Entry::PlanChange(signed) = proven.entry.leaf.entry

@@ -63,9 +63,9 @@ impl CommandProgress {
         Self { evidence, evidence_expiry: evidence.find_expiry(now), ..Self::default() }
     }
 
-    /// Removes the forecast unless `status` allows one. Apply it again to a result that has been cached.
+    /// Removes the forecast unless `status` allows one and its obstacles are all known. Apply it again to a result that has been cached.
     pub fn restrict_forecast(&mut self, status: &CommandStatus) {
-        if !status.allows_forecast() {
+        if !status.allows_forecast() || self.evidence.unread_governance_center.is_some() {
             self.forecast = None;
             self.miss_probability = None;
         }
@@ -320,6 +320,8 @@ impl Client {
             }
         };
         let runnable_ids = BTreeSet::from_iter(subjects.iter().filter(can_run).map(|subject| subject.id));
+        let orders = Vec::from_iter(pending.iter().map(|subject| &subject.order));
+        let mut load_queues = self.fetch_load_queues(&orders, &gateways.link_reports).await;
         let mut inputs = Vec::new();
         for subject @ &ForecastSubject { ref order, stage, location, logged_at, .. } in pending {
             let progress = &votes[&subject.get_vote_key(registry)];
@@ -336,6 +338,7 @@ impl Client {
                 is_blocked: order.predecessor.is_some_and(|id| !runnable_ids.contains(&id)),
                 is_accepted: stage == CommandStage::Reported(OutcomeKind::Accepted),
                 ready_deadline: subject.decision_deadline,
+                preceding_images: load_queues.take_preceding_images(subject.id, order, &gateways.link_reports),
                 ..Prerequisites::from_order(order, &gateways.link_reports)
             };
             inputs.push((input, prerequisites));

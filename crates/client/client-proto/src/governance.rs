@@ -4,7 +4,7 @@ use crate::{Client, ClientError};
 use futures::future::join_all;
 use orbital_protocol::gateway::{GatewayRequest, GatewayResponse};
 use orbital_protocol::*;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// Bounds how long a silent gateway delays a revocation.
@@ -22,8 +22,9 @@ pub struct PendingGovernance {
 
 /// Which active logs are read beside the gateways, which may have lost their validators or be full.
 #[derive(Clone, Copy)]
-enum LogSelection {
-    All,
+enum LogSelection<'a> {
+    /// The logs of these centers get the request timeout.
+    All(&'a BTreeSet<NodeId>),
     /// Those of this center if its gateway is silent, and all if every gateway is silent or one is full.
     FallbackAt(NodeId),
 }
@@ -31,7 +32,7 @@ enum LogSelection {
 impl Client {
     /// Reads the pending operations of every gateway and active log. The resulting state lacks `excluded`.
     pub async fn collect_pending_state(&self, excluded: Option<&GovernanceOperation>) -> PendingGovernance {
-        self.read_pending_governance(LogSelection::All, excluded, self.get_timeouts().request).await
+        self.read_pending_governance(LogSelection::All(&BTreeSet::new()), excluded, self.get_timeouts().request).await
     }
 
     /// Returns only the state of [`Self::collect_pending_state`], which suffices for a warning and not for a decision.
@@ -39,9 +40,13 @@ impl Client {
         self.collect_pending_state(excluded).await.state
     }
 
-    /// Like [`Self::get_pending_state`], but waits `timeout` for all gateways and logs at once.
-    pub(crate) async fn fetch_logged_pending_state(&self, timeout: Duration) -> RootState {
-        self.read_pending_governance(LogSelection::All, None, timeout).await.state
+    /// Like [`Self::collect_pending_state`], but waits only `timeout` for the gateways and for the logs outside `required_centers`.
+    pub(crate) async fn collect_pending_state_of(
+        &self,
+        required_centers: &BTreeSet<NodeId>,
+        timeout: Duration,
+    ) -> PendingGovernance {
+        self.read_pending_governance(LogSelection::All(required_centers), None, timeout).await
     }
 
     /// Waits `timeout` for the gateways, and then for the logs that they leave open. Returns `None` unless that has shown
@@ -55,15 +60,19 @@ impl Client {
 
     async fn read_pending_governance(
         &self,
-        selection: LogSelection,
+        selection: LogSelection<'_>,
         excluded: Option<&GovernanceOperation>,
         timeout: Duration,
     ) -> PendingGovernance {
-        let read_log = |log| async move { (log, self.read_governance_entries(log, timeout).await) };
+        let read_log = |log: LogId| async move {
+            let is_required = matches!(selection, LogSelection::All(centers) if centers.contains(&log.center));
+            let timeout = if is_required { self.get_timeouts().request } else { timeout };
+            (log, self.read_governance_entries(log, timeout).await)
+        };
         let read_gateways = self.fetch_gateway_operations(timeout);
         let mut logs = self.list_active_logs();
         let (mut operations, listings) = match selection {
-            LogSelection::All => futures::join!(read_gateways, join_all(logs.into_iter().map(read_log))),
+            LogSelection::All(_) => futures::join!(read_gateways, join_all(logs.into_iter().map(read_log))),
             LogSelection::FallbackAt(center) => {
                 let held = read_gateways.await;
                 let needs_all_logs = held.is_empty() || has_full_gateway(&held);

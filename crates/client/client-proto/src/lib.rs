@@ -30,6 +30,7 @@ mod holders;
 mod known_operations;
 mod latency;
 mod listing;
+mod load_queues;
 mod machine;
 mod mirror;
 mod mirror_report;
@@ -52,8 +53,8 @@ pub use branch_signatures::SignedBranchBatch;
 pub use channel::Connection;
 pub use client::Client;
 pub use command::{
-    CommandFollower, CommandReport, CommandScope, CommandStage, Explanation, FollowerCheckpoint, ForecastState,
-    ObstacleText, OpenCommandFollower, OrderOptions, UnreadLog,
+    ApprovalAnnouncement, CommandFollower, CommandReport, CommandScope, CommandStage, Explanation, FollowerCheckpoint,
+    ForecastState, ObstacleText, OpenCommandFollower, OrderOptions, RivalPair, UnreadLog,
 };
 pub use error::ClientError;
 pub use forecast::CommandProgress;
@@ -61,6 +62,7 @@ pub use gateway::GatewayCall;
 pub use governance::PendingGovernance;
 pub use holders::count_holding_centers;
 pub use known_operations::SavedOperations;
+pub use listing::ControlPage;
 pub use machine::{ClientMachine, Clock, Effects, Job};
 pub use mirror_report::MirrorReport;
 pub use note::SignedNote;

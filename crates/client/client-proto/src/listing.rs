@@ -2,12 +2,13 @@
 
 use crate::channel::{Channel, expect_response};
 use crate::query::{Agreement, Query};
+use crate::session::ValidatorSlot;
 use crate::{Client, ClientError, ProvenEntry};
 use futures::StreamExt;
 use futures::future::join_all;
 use orbital_history::LoggedEntry;
 use orbital_protocol::ledger::{EntryLocation, MAX_LOCATION_COUNT, Refusal, Request};
-use orbital_protocol::{Entry, EntryStatus, Leaf, LogId};
+use orbital_protocol::{Entry, EntryStatus, Leaf, LogId, NodeId, ValidatorId};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use std::collections::BTreeMap;
@@ -27,9 +28,16 @@ pub(crate) struct Listing {
     proven_end: Option<EntryLocation>,
 }
 
+/// A page of the control entries of a log.
+pub struct ControlPage {
+    pub entries: Vec<(EntryLocation, ProvenEntry)>,
+    /// A validator that has not answered, and that may be the only holder of a contested or orphaned entry.
+    pub unread_holder: Option<(NodeId, ValidatorId)>,
+}
+
 impl Client {
     /// Returns up to `MAX_LOCATION_COUNT` command, delivery, outcome and governance entries from `start`, in log order and
-    /// without a gap. The result is empty only at the end of the log.
+    /// without a gap. The result is empty only at the end of the log. It can lack contested and orphaned entries; see [`ControlPage`].
     pub async fn list_control_entries(&self, start: EntryLocation) -> Result<Vec<(EntryLocation, Leaf)>, ClientError> {
         let entries = self.collect_control_entries(start).await?;
         Ok(entries.into_iter().map(|(location, proven)| (location, proven.entry.leaf)).collect())
@@ -40,7 +48,7 @@ impl Client {
         &self,
         start: EntryLocation,
     ) -> Result<Vec<(EntryLocation, ProvenEntry)>, ClientError> {
-        self.collect_control_page(start, &mut None).await
+        Ok(self.collect_control_page(start, &mut None).await?.entries)
     }
 
     /// Like [`Self::collect_control_entries`], for a loop that must end although the log grows. The first call that finds
@@ -49,18 +57,18 @@ impl Client {
         &self,
         start: EntryLocation,
         end_index: &mut Option<u64>,
-    ) -> Result<Vec<(EntryLocation, ProvenEntry)>, ClientError> {
+    ) -> Result<ControlPage, ClientError> {
         let log = start.log;
         let mut listed_end = None;
-        let entries = self.collect_control_page(start, &mut listed_end).await?;
+        let page = self.collect_control_page(start, &mut listed_end).await?;
         let session = self.get_session();
-        if !entries.is_empty() && session.is_log_open(log) && !session.may_have_branches(log) {
+        if !page.entries.is_empty() && session.is_log_open(log) && !session.may_have_branches(log) {
             if listed_end.is_none() && end_index.is_none() {
                 listed_end = self.limit_time(self.get_timeouts().failover * 20, self.fetch_size_bound(log)).await;
             }
             *end_index = listed_end.into_iter().chain(*end_index).min();
         }
-        Ok(entries)
+        Ok(page)
     }
 
     /// Returns the largest size that a quorum reports. A faulty validator can only raise it.
@@ -78,7 +86,7 @@ impl Client {
         &self,
         start: EntryLocation,
         listed_end: &mut Option<u64>,
-    ) -> Result<Vec<(EntryLocation, ProvenEntry)>, ClientError> {
+    ) -> Result<ControlPage, ClientError> {
         let log = start.log;
         let request = Request::ListControlEntries { log, start_index: start.index, max_count: MAX_LOCATION_COUNT };
         let is_expected = |location: &EntryLocation, leaf: &Leaf| {
@@ -86,8 +94,9 @@ impl Client {
         };
         let mut listing = self.collect_listing(log, &request, &is_expected, Agreement::Quorum).await?;
         let reaches_tail = listing.proven_end.is_none_or(|end| !self.is_anchored(end));
+        let mut unread_holder = None;
         if reaches_tail && self.get_session().may_have_branches(log) {
-            Box::pin(self.add_entries_of_all_holders(log, &request, &is_expected, &mut listing)).await;
+            unread_holder = Box::pin(self.add_entries_of_all_holders(log, &request, &is_expected, &mut listing)).await;
         }
         // A root-final entry shows that the lists are incomplete.
         let is_branch_tail = self.get_session().may_have_branches(log)
@@ -96,7 +105,7 @@ impl Client {
             *listed_end = listing.entries.last().map(|(last, _)| last.index + 1);
         }
         if listing.proven_end.is_none() && !listing.has_unproven_entry && is_branch_tail {
-            return Ok(listing.entries);
+            return Ok(ControlPage { entries: listing.entries, unread_holder });
         }
         if listing.proven_end.is_none() && !listing.has_unproven_entry && !listing.entries.is_empty() {
             // The entries are ground-final, so three honest validators can list them.
@@ -109,7 +118,7 @@ impl Client {
             }
             None => {}
         }
-        Ok(listing.entries)
+        Ok(ControlPage { entries: listing.entries, unread_holder })
     }
 
     /// Sends a request for locations to a quorum, and returns each entry that any of them names and that verifies and
@@ -190,31 +199,44 @@ impl Client {
         })
     }
 
-    /// A contested or orphaned entry may be on a single validator, which no quorum needs to include.
+    /// A contested or orphaned entry may be on a single validator, which no quorum needs to include. Returns
+    /// [`ControlPage::unread_holder`].
     async fn add_entries_of_all_holders(
         &self,
         log: LogId,
         request: &Request,
         is_expected: &impl Fn(&EntryLocation, &Leaf) -> bool,
         listing: &mut Listing,
-    ) {
+    ) -> Option<(NodeId, ValidatorId)> {
         let entries = &Mutex::new(BTreeMap::from_iter(std::mem::take(&mut listing.entries)));
         let timeouts = self.get_timeouts();
         // Returns the end of the holder's list, if it may hold further entries.
         let read_holder = |slot| async move {
             let fetch_list = async {
-                let channel = self.connect_holder(log, slot).await.ok()?;
-                Some((fetch_locations(&channel, log, request).await.ok()?, channel))
+                let channel = self.connect_holder(log, slot).await?;
+                Ok((fetch_locations(&channel, log, request).await?, channel))
             };
-            let (locations, channel) = self.limit_time(timeouts.failover * 10, fetch_list).await??;
+            let (locations, channel) = match self.limit_request(log.center, timeouts.failover * 10, fetch_list).await {
+                Err(ClientError::Refused(Refusal::NotFound | Refusal::Unavailable)) => return Ok(None),
+                result => result?,
+            };
             let is_full = locations.len() == MAX_LOCATION_COUNT as usize;
             let proofs = self.prove_locations(channel, locations, is_expected, entries);
-            let list = self.limit_time(timeouts.request / 4, proofs).await?.ok()?;
-            list.into_iter().rfind(|location| is_full && entries.lock().contains_key(location))
+            let list = self.limit_request(log.center, timeouts.request / 4, proofs).await?;
+            Ok::<_, ClientError>(list.into_iter().rfind(|location| is_full && entries.lock().contains_key(location)))
         };
-        let page_end = join_all(self.list_holders().map(read_holder)).await.into_iter().flatten().min();
+        let results = join_all(self.list_holders().map(read_holder)).await;
+        let page_end = results.iter().flatten().flatten().min().copied();
         listing.entries = std::mem::take(&mut *entries.lock()).into_iter().collect();
         listing.entries.retain(|(location, _)| page_end.is_none_or(|end| *location <= end));
+        let registry = &self.get_session().get_head().state.registry;
+        // The validators of a retired center never answer again, and without a WAN another center has no copy.
+        let is_required = |slot: &ValidatorSlot| {
+            let center = slot.address.center;
+            !registry.is_center_retired(center) && (center == log.center || registry.parameters.has_wan)
+        };
+        let (slot, _) = self.list_holders().zip(results).find(|(slot, result)| result.is_err() && is_required(slot))?;
+        Some((slot.address.center, slot.address.number))
     }
 
     /// Adds each of `locations` that `channel` proves to `entries`. Returns them in order, without those that have another

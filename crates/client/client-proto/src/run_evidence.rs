@@ -1,6 +1,6 @@
 //! Derives the [`StatusEvidence`] of commands from the gateways, the contact plan and their predecessors.
 
-use crate::{Client, CommandProgress, CommandReport, CommandStage};
+use crate::{Client, CommandProgress, CommandReport, CommandStage, PendingGovernance};
 use futures::future::join_all;
 use orbital_contact_plan::{Contact, ContactPlan, Topology};
 use orbital_forecast::{FleetHealth, LinkReports, QuorumState};
@@ -11,8 +11,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// A gateway that has just sent its link report delays a status by no more than this.
-const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
-/// The same for a silent gateway or log that may hold a pending operation.
+pub(crate) const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+/// The same for the pending operations of a silent gateway, or of a center that the reports already name as unread.
 const PENDING_STATE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The unproven state of the gateways at `now`.
@@ -24,8 +24,9 @@ pub(crate) struct GatewayView<'a> {
     /// Of the gateways that have answered, if a command depends on them.
     statuses: BTreeMap<NodeId, GatewayStatus>,
     missing_images: BTreeSet<BlobId>,
-    /// The state after the pending operations.
-    pending_state: RootState,
+    /// The unsent commands of which a gateway may have an uplink or an outcome that no ledger has confirmed.
+    unlogged_commands: BTreeSet<CommandId>,
+    pending: PendingGovernance,
 }
 
 impl Client {
@@ -59,13 +60,38 @@ impl Client {
                 Some((center, self.limit_time(STATUS_TIMEOUT, self.get_gateway_status(center)).await?.ok()?))
             };
             let statuses = join_all(gateways.map(fetch_status)).await.into_iter().flatten().collect();
-            let missing_images = self.find_missing_images(reports, &statuses).await;
-            (link_reports, statuses, missing_images)
+            let (missing_images, unlogged_commands) = futures::join!(
+                self.find_missing_images(reports, &statuses),
+                self.find_unlogged_commands(reports, &statuses)
+            );
+            (link_reports, statuses, missing_images, unlogged_commands)
         };
-        let ((link_reports, statuses, missing_images), pending_state) =
-            futures::join!(fetch_reports, self.fetch_logged_pending_state(PENDING_STATE_TIMEOUT));
+        let mut read_centers = BTreeSet::from_iter(self.list_centers());
+        read_centers.retain(|center| reports.iter().any(|report| depends_on_operations_of(report, *center, now)));
+        let ((link_reports, statuses, missing_images, unlogged_commands), pending) =
+            futures::join!(fetch_reports, self.collect_pending_state_of(&read_centers, PENDING_STATE_TIMEOUT));
         let health = FleetHealth::from_reports(now, &self.get_session().get_head().state.registry, plan, &link_reports);
-        GatewayView { plan, now, link_reports, health, statuses, missing_images, pending_state }
+        GatewayView { plan, now, link_reports, health, statuses, missing_images, unlogged_commands, pending }
+    }
+
+    /// Returns [`GatewayView::unlogged_commands`]. A gateway that has unlogged entries and does not answer may have any.
+    async fn find_unlogged_commands(
+        &self,
+        reports: &[&CommandReport],
+        statuses: &BTreeMap<NodeId, GatewayStatus>,
+    ) -> BTreeSet<CommandId> {
+        let ids = Vec::from_iter(reports.iter().filter(|report| is_unsent(report)).map(|report| report.id));
+        let request = GatewayRequest::FindUnloggedCommands(ids.clone());
+        let query_gateway = async |(center, _): (&NodeId, &GatewayStatus)| match self
+            .limit_time(STATUS_TIMEOUT, self.query_gateway(*center, &request))
+            .await
+        {
+            Some(Ok(GatewayResponse::Commands(unlogged_ids))) => unlogged_ids,
+            _ => ids.clone(),
+        };
+        let gateways = Vec::from_iter(statuses.iter().filter(|(_, status)| status.unlogged_entry_count > 0));
+        let gateways = if ids.is_empty() { Vec::new() } else { gateways };
+        join_all(gateways.into_iter().map(query_gateway)).await.into_iter().flatten().collect()
     }
 
     /// Returns the images of `reports` that a gateway needs, and that each gateway in `statuses` has said it lacks. A gateway
@@ -103,8 +129,8 @@ impl GatewayView<'_> {
     ) -> BTreeMap<CommandId, (StatusEvidence, CommandStatus)> {
         let session = client.get_session();
         let state = &session.get_head().state;
-        let change = StateChange { context: session.get_context(), before: state, after: &self.pending_state };
-        let has_change = self.pending_state.registry != state.registry;
+        let change = StateChange { context: session.get_context(), before: state, after: &self.pending.state };
+        let has_change = self.pending.state.registry != state.registry;
         let voided = change.list_voided_commands(reports.iter().copied().filter(|_| has_change), self.now);
         let voided_ids = BTreeSet::from_iter(
             voided.iter().filter(|(_, cause)| !cause.releases_command()).map(|(report, _)| report.id),
@@ -131,6 +157,8 @@ impl GatewayView<'_> {
                 is_cancellation_voiding_pending: has_change
                     && !voided_ids.contains(&report.id)
                     && change.voids_cancellations(report),
+                unread_governance_center: (self.pending.unread_logs.iter().map(|log| log.center))
+                    .find(|center| depends_on_operations_of(report, *center, self.now)),
                 lacks_quorum: matches!(self.health.quorum.state, QuorumState::AtRisk | QuorumState::Lost),
                 ..StatusEvidence::default()
             };
@@ -229,20 +257,15 @@ impl GatewayView<'_> {
         topology.compute_arrival(center, report.command.order.satellite, release_time).unwrap_or(MissionTime::MAX)
     }
 
-    /// Returns whether a gateway shows a contact in which it may have sent the command, and whose uplinks may be unlogged.
+    /// Returns whether a gateway is in a contact in which it can send the command, or has an unlogged entry about it.
     /// This covers the contacts that the plan lacks.
     fn may_have_unlogged_uplink(&self, report: &CommandReport) -> bool {
         let target = report.command.order.satellite;
         let mut contacts = self.list_contacts_since(report.get_creation_time());
         let has_crosslink = contacts.any(|contact| contact.receiver == target && contact.sender.is_satellite());
-        let is_route = |satellite: &NodeId| has_crosslink || *satellite == target;
-        self.statuses.iter().any(|(center, status)| {
-            let mut heard_times =
-                self.link_reports.get(center).into_iter().flatten().flat_map(|links| &links.last_heard_at);
-            let has_heard_route =
-                heard_times.any(|(satellite, time)| is_route(satellite) && *time >= report.get_creation_time());
-            status.satellites_in_contact.iter().any(is_route) || (has_heard_route && status.unlogged_entry_count > 0)
-        })
+        let mut satellites_in_contact = self.statuses.values().flat_map(|status| &status.satellites_in_contact);
+        self.unlogged_commands.contains(&report.id)
+            || satellites_in_contact.any(|satellite| has_crosslink || *satellite == target)
     }
 
     /// Returns, by satellite, the first time after `now` at which it can receive data or one of `reports` becomes due.
@@ -276,11 +299,16 @@ fn compute_finality_bound(topology: &Topology, registry: &Registry, created_at: 
     origin.and_then(|center| topology.compute_reach_time(*center, created_at, satellite_count)).unwrap_or_default()
 }
 
+/// Returns whether an operation in the logs of `center` can void the command, and `report` does not name that center as unread.
+fn depends_on_operations_of(report: &CommandReport, center: NodeId, now: MissionTime) -> bool {
+    report.is_waiting(now) && !report.unread_centers.contains(&center)
+}
+
 /// Returns whether the command can be sent, and no entry shows that it was.
 fn is_unsent(report: &CommandReport) -> bool {
     report.was_deliverable() && !report.has_uplink() && report.outcomes.is_empty()
 }
 
-fn get_image(order: &CommandOrder) -> Option<BlobId> {
+pub(crate) fn get_image(order: &CommandOrder) -> Option<BlobId> {
     if let CommandAction::SoftwareLoad { image } = order.action { Some(image) } else { None }
 }

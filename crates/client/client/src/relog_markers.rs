@@ -3,7 +3,8 @@
 use crate::{Client, ClientError, EntryLocation};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use orbital_protocol::{
-    Checkpoint, Entry, Hash, Leaf, LogId, MAX_SUBMISSION_ENTRY_COUNT, MissionTime, PrincipalId, RegistryHistory, codec,
+    Checkpoint, Entry, EntryStatus, FleetFormat, Hash, Leaf, LogId, MAX_SUBMISSION_ENTRY_COUNT, MissionTime, NodeId,
+    PrincipalId, RegistryHistory, codec,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeSet, HashMap};
@@ -32,6 +33,11 @@ impl RelogMarker {
     }
 }
 
+/// Returns the content of the entry that ends a `relog` of `log` without omissions. It is an attachment, so that validators index it.
+fn format_completion_marker(log: LogId) -> Vec<u8> {
+    format!(r#"{{"event":"epoch-relogged","center":{},"epoch":{}}}"#, log.center, log.epoch).into_bytes()
+}
+
 /// A marker is not trusted: it only tells which logged entries to compare with which originals.
 #[derive(Default)]
 pub(crate) struct LoggedCopies(Vec<(RelogMarker, HashMap<Hash, usize>)>);
@@ -50,6 +56,38 @@ fn hash_entry(entry: &Entry) -> Hash {
 }
 
 impl Client {
+    /// Returns whether a center that answers has an operator's word that every orphaned entry of `log` has its copy.
+    pub async fn is_relog_complete(&self, log: LogId) -> bool {
+        let digest = Hash::compute(&format_completion_marker(log));
+        let centers = Vec::from_iter(self.get_session().get_head().state.registry.list_active_centers());
+        let lookups = stream::FuturesUnordered::from_iter(
+            centers.into_iter().map(|center| self.find_indexed_attachment(center, digest)),
+        );
+        let is_marker = |result: Result<Option<crate::ProvenEntry>, _>| {
+            std::future::ready(
+                result.is_ok_and(|found| found.is_some_and(|proven| proven.entry.status != EntryStatus::Orphaned)),
+            )
+        };
+        lookups.any(is_marker).await
+    }
+
+    /// Logs the entry that [`Self::is_relog_complete`] finds, at `center` or else at another open one. Does nothing if it exists, or
+    /// if the fleet's format or this client's roles permit none.
+    pub async fn mark_relog_complete(&self, center: NodeId, log: LogId) -> Result<(), ClientError> {
+        let marker = Entry::Attachment { bytes: format_completion_marker(log) };
+        let session = self.get_session();
+        let registry = &session.get_head().state.registry;
+        let roles = registry.get_client(self.get_principal()?).map_or(&[][..], |(_, roles)| roles);
+        let is_permitted = registry.get_format() >= FleetFormat::V4
+            && roles.iter().any(|role| marker.get_permitted_roles().contains(role));
+        if !is_permitted || !session.may_have_branches(log) || self.is_relog_complete(log).await {
+            return Ok(());
+        }
+        let is_open = |center: &NodeId| registry.get_current_log(*center).is_some_and(|log| session.is_log_open(log));
+        let center = [center].into_iter().chain(registry.list_active_centers()).find(is_open).unwrap_or(center);
+        self.open_submitter(center).submit_entries(vec![marker]).await.map(drop)
+    }
+
     /// Collects the copies of the entries of `closed_log` that were logged from `start_time` on. It skips what cannot be read
     /// of an ended log or of a center without a quorum: a second copy does less harm than none.
     pub(crate) async fn collect_logged_copies(

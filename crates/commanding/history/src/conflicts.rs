@@ -32,6 +32,9 @@ pub struct Conflict {
     pub start_deadline: MissionTime,
     /// Whether an approval is refused without explicit consent.
     pub needs_consent: bool,
+    /// Whether that would hold once this command is approved.
+    #[serde(skip)]
+    pub is_rival: bool,
 }
 
 /// The commands that can conflict, by satellite.
@@ -66,7 +69,10 @@ impl<'a> ConflictFinder<'a> {
                 && other.predecessor != Some(id)
                 && !is_same_campaign(order, other)
         }));
-        let get_key = |report: &CommandReport| (!needs_consent(order, report), report.command.order.get_start_time());
+        let get_key = |report: &CommandReport| {
+            let other = &report.command.order;
+            (!needs_consent(order, report), is_queued(order, other), other.get_start_time())
+        };
         let is_cut = others.len() > MAX_CONFLICT_COUNT;
         if is_cut {
             others.select_nth_unstable_by_key(MAX_CONFLICT_COUNT, |report| (get_key(report), report.id));
@@ -80,6 +86,7 @@ impl<'a> ConflictFinder<'a> {
             start_time: report.command.order.get_start_time(),
             start_deadline: report.command.order.get_start_deadline(),
             needs_consent: needs_consent(order, report),
+            is_rival: !is_queued(order, &report.command.order),
         };
         Conflicts {
             ids: others.iter().map(|report| report.id).collect(),
@@ -98,6 +105,11 @@ impl Conflicts {
             return Err(CommandRefusal::Conflict { command, others });
         }
         self.unlisted_center.map_or(Ok(()), |center| Err(CommandRefusal::ConflictsUnknown { command, center }))
+    }
+
+    /// Lists the commands whose approval would make [`Self::check_approval`] fail.
+    pub fn list_rivals(&self) -> impl Iterator<Item = CommandId> {
+        self.details.iter().filter(|other| other.is_rival).map(|other| other.id)
     }
 }
 
@@ -118,13 +130,15 @@ impl CommandReport {
     }
 }
 
-/// An unapproved command cannot run, so the later approval of a pair needs the consent. One operator's untimed commands are a
-/// queue, which the gate runs one at a time.
+/// An unapproved command cannot run, so the later approval of a pair needs the consent.
 fn needs_consent(order: &CommandOrder, other: &CommandReport) -> bool {
-    let other_order = &other.command.order;
-    let has_same_owner = order.extensions.owner.is_some() && order.extensions.owner == other_order.extensions.owner;
-    let is_queued = has_same_owner && (order.execute_at.is_none() || other_order.execute_at.is_none());
-    other.release.was_approved && !is_queued
+    other.release.was_approved && !is_queued(order, &other.command.order)
+}
+
+/// One operator's untimed commands are a queue, which the gate runs one at a time.
+fn is_queued(order: &CommandOrder, other: &CommandOrder) -> bool {
+    let has_same_owner = order.extensions.owner.is_some() && order.extensions.owner == other.extensions.owner;
+    has_same_owner && (order.execute_at.is_none() || other.execute_at.is_none())
 }
 
 fn is_same_campaign(left: &CommandOrder, right: &CommandOrder) -> bool {

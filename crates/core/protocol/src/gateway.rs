@@ -58,6 +58,13 @@ pub enum GatewayRequest {
     FindBlobs(Vec<BlobId>),
     /// Answered by [`GatewayResponse::ProposalStatus`].
     GetProposalStatus { log: LogId, index: u64 },
+    /// Answered by [`GatewayResponse::Commands`], with those that an entry without a receipt names.
+    FindUnloggedCommands(Vec<crate::CommandId>),
+    /// Says that the client is about to approve `commands`, and replaces its announcement with the same `nonce`. Needs format 5,
+    /// and the role of an upload. Answered by [`GatewayResponse::Commands`], with the `rivals` in other recent announcements.
+    AnnounceApproval { nonce: [u8; 16], commands: Vec<crate::CommandId>, rivals: Vec<crate::CommandId> },
+    /// Answered by [`GatewayResponse::Loads`], with the held and announced loads of these satellites.
+    ListLoads(Vec<NodeId>),
 }
 
 /// What a gateway needs to reserve space for an order.
@@ -96,6 +103,14 @@ impl OrderSummary {
             is_in_sequence: false,
         }
     }
+}
+
+/// An open software load.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct QueuedLoad {
+    pub order: OrderSummary,
+    /// Whether the gateway can send its image. Otherwise the load is only announced.
+    pub is_released: bool,
 }
 
 /// A validator tracks this many commands of one submitting principal. Its later ones are deferred until tracked ones end.
@@ -154,6 +169,9 @@ pub enum GatewayResponse {
     /// Those of the requested blobs that the gateway holds in full.
     StoredBlobs(Vec<BlobId>),
     ProposalStatus(crate::ProposalStatus),
+    Commands(Vec<crate::CommandId>),
+    /// Those of one satellite are in the order of their transfer.
+    Loads(Vec<QueuedLoad>),
 }
 
 /// A gateway's own account of its state. Nothing in it is proven.

@@ -1,10 +1,15 @@
 //! Continues each trial from the uplink to the execution: image transfers, predecessors and execution times.
 
 use crate::transfer::{UplinkCapacity, compute_transfer_end};
-use crate::{Awaited, Estimate, Forecast, ForecastInput, LinkReports, TRIAL_COUNT, Trial, WindowWarning};
+use crate::{
+    Awaited, Estimate, Forecast, ForecastInput, LinkReports, TRANSFER_ALLOWANCE_MS, TRIAL_COUNT, Trial, WindowWarning,
+};
 use orbital_contact_plan::Contact;
 use orbital_protocol::{BlobId, CommandAction, CommandOrder, MissionTime, NodeId};
 use std::collections::BTreeMap;
+
+/// The signatures and the root proof of a command. They have about 800 bytes with 4 satellites, and 2,200 with 31.
+const PROOF_BYTES: u32 = 1500;
 
 /// What a command waits for on board.
 #[derive(Clone, Copy, Debug, Default)]
@@ -15,6 +20,10 @@ pub struct Prerequisites {
     pub predecessor: Option<usize>,
     /// Its image, and the bytes of it that have not been sent.
     pub image: Option<(BlobId, u32)>,
+    /// The unsent bytes of the other images that precede its own, and that no earlier command of the same call has counted.
+    pub preceding_images: PrecedingImages,
+    /// The size of its order.
+    pub order_bytes: u32,
     /// The bytes of the target's cancellations, which no command overtakes.
     pub cancellation_bytes: u32,
     /// Whether the target holds the command already.
@@ -27,17 +36,31 @@ pub struct Prerequisites {
     pub ready_deadline: Option<MissionTime>,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PrecedingImages {
+    /// Those of loads that gateways can send already.
+    pub released_bytes: u32,
+    /// Those of the other loads, which are assumed to arrive with the command.
+    pub unreleased_bytes: u32,
+}
+
+/// Returns the bytes of `image` that no gateway has sent to `target`.
+pub fn count_unsent_bytes(reports: &LinkReports, target: NodeId, image: BlobId) -> u32 {
+    let transfers = reports.values().flatten().flat_map(|report| &report.unsent_image_bytes);
+    let unsent = transfers.filter(|(satellite, blob, _)| (*satellite, *blob) == (target, image));
+    unsent.map(|(.., bytes)| *bytes).fold(image.size, u32::min)
+}
+
 impl Prerequisites {
     /// Returns the time and the image of `order`, and the cancellations ahead of it.
     pub fn from_order(order: &CommandOrder, reports: &LinkReports) -> Self {
         let image = if let CommandAction::SoftwareLoad { image } = order.action { Some(image) } else { None };
-        let transfers = reports.values().flatten().flat_map(|report| &report.unsent_image_bytes);
-        let unsent = transfers.filter(|(target, blob, _)| (*target, Some(*blob)) == (order.satellite, image));
         let backlogs = reports.values().flatten().filter_map(|report| report.cancellation_bytes.get(&order.satellite));
         Self {
             cancellation_bytes: backlogs.copied().max().unwrap_or(0),
             earliest_time: order.execute_at.unwrap_or(order.not_before),
-            image: image.map(|image| (image, unsent.map(|(.., bytes)| *bytes).fold(image.size, u32::min))),
+            image: image.map(|image| (image, count_unsent_bytes(reports, order.satellite, image))),
+            order_bytes: orbital_protocol::codec::get_encoded_size(order) as u32,
             ..Self::default()
         }
     }
@@ -106,16 +129,22 @@ fn summarize_runs(runs: &[Run], index: usize, not_after: MissionTime) -> Forecas
     }
 }
 
-/// Returns when a command reaches its target behind `cancellation_bytes`. Those need no root proof, so they leave at once.
-fn compute_uplink_time(trial: &Trial, input: &ForecastInput<'_>, cancellation_bytes: u32) -> Option<MissionTime> {
+/// Returns when a command reaches its target behind its cancellations. Those need no root proof, so they leave at once.
+fn compute_uplink_time(trial: &Trial, input: &ForecastInput<'_>, prerequisites: &Prerequisites) -> Option<MissionTime> {
     let arrival = *trial.arrivals.get(&input.target)?;
-    let carries_cancellations = |contact: &&Contact| {
+    let is_route = |contact: &&Contact| {
         contact.receiver == input.target
             && (contact.sender.is_center() || (contact.start..=contact.end).contains(&arrival))
     };
-    let contacts = trial.contacts.iter().filter(carries_cancellations);
-    let capacities = contacts.map(|contact| UplinkCapacity::new(input, contact, trial.deviation_count));
-    Some(compute_transfer_end(capacities, input.now, cancellation_bytes)?.max(arrival))
+    let list_capacities = |min_end| {
+        let contacts = trial.contacts.iter().filter(is_route).filter(move |contact| contact.end >= min_end);
+        contacts.map(|contact| UplinkCapacity::new(input, contact, trial.deviation_count))
+    };
+    // This counts the whole pass of `arrival`, whose root traffic can precede the last vote.
+    let end =
+        compute_transfer_end(list_capacities(arrival), MissionTime::ZERO, prerequisites.order_bytes + PROOF_BYTES)?;
+    let arrival = if end > arrival.add_ms(TRANSFER_ALLOWANCE_MS) { end } else { arrival };
+    Some(compute_transfer_end(list_capacities(input.now), input.now, prerequisites.cancellation_bytes)?.max(arrival))
 }
 
 /// All commands under one draw of missed passes.
@@ -131,12 +160,11 @@ impl Run {
         if prerequisites.awaits_center {
             return self.times.push(Times { root_final: None, uplinked: None, executed: None, is_too_late: true });
         }
-        let uplinked = if prerequisites.is_accepted {
-            Some(input.now)
-        } else {
-            compute_uplink_time(trial, input, prerequisites.cancellation_bytes)
-        };
-        let loaded = prerequisites.image.map_or(uplinked, |image| self.transfer_image(trial, input, image, uplinked));
+        let uplinked =
+            if prerequisites.is_accepted { Some(input.now) } else { compute_uplink_time(trial, input, prerequisites) };
+        let loaded = prerequisites.image.map_or(uplinked, |image| {
+            self.transfer_image(trial, input, image, prerequisites.preceding_images, uplinked)
+        });
         let predecessor = prerequisites.predecessor.map(|index| self.times[index]);
         let conditions = [uplinked, loaded, predecessor.map_or(uplinked, |times| times.executed)];
         let executed = if prerequisites.is_blocked {
@@ -157,17 +185,19 @@ impl Run {
         trial: &Trial,
         input: &ForecastInput<'_>,
         (image, unsent_bytes): (BlobId, u32),
+        preceding: PrecedingImages,
         uplinked: Option<MissionTime>,
     ) -> Option<MissionTime> {
         let transfers = self.transfers.entry(input.target).or_default();
         if let Some((_, end)) = transfers.iter().find(|(known, _)| *known == image) {
             return *end;
         }
-        let start = uplinked?.max(transfers.last().map_or(uplinked, |(_, end)| *end)?);
         let is_uplink = |contact: &&Contact| contact.receiver == input.target && contact.sender.is_center();
         let uplinks = trial.contacts.iter().filter(is_uplink);
         let capacities = uplinks.map(|contact| UplinkCapacity::new(input, contact, trial.deviation_count));
-        let end = compute_transfer_end(capacities, start, unsent_bytes);
+        let queue_end = transfers.last().map_or(Some(input.now), |(_, end)| *end)?;
+        let start = uplinked?.max(compute_transfer_end(capacities.clone(), queue_end, preceding.released_bytes)?);
+        let end = compute_transfer_end(capacities, start, unsent_bytes.saturating_add(preceding.unreleased_bytes));
         transfers.push((image, end));
         end
     }

@@ -12,7 +12,7 @@ mod health;
 mod transfer;
 
 pub use awaited::Awaited;
-pub use execution::{Prerequisites, compute_forecasts};
+pub use execution::{PrecedingImages, Prerequisites, compute_forecasts, count_unsent_bytes};
 pub use health::{FleetHealth, LinkReports, NodeHealth, NodeState, QuorumHealth, QuorumState, UplinkLosses};
 
 use orbital_contact_plan::{Contact, ContactPlan, NodeTimes, Topology};
@@ -576,9 +576,27 @@ mod tests {
         }
     }
 
-    /// Open bug: `journal/bug-forecast-ignores-slow-uplink.md`. Each pass carries 480 bytes, which is less than a root proof.
     #[test]
-    #[should_panic(expected = "the forecast ignores the size of the command")]
+    fn delay_image_by_those_of_other_commands() {
+        // A pass carries 832,000 bytes. Released images can use the one at hour 3, and the command that at hour 7.
+        for (released_bytes, unreleased_bytes, expected_hour) in
+            [(0, 0, 7), (800_000, 0, 7), (1_500_000, 0, 11), (0, 800_000, 11)]
+        {
+            let check_load = |input: &mut ForecastInput<'_>| {
+                let image = orbital_protocol::BlobId::from_bytes(b"a").zip(Some(400_000));
+                let preceding_images = PrecedingImages { released_bytes, unreleased_bytes };
+                let load = Prerequisites { image, preceding_images, ..Default::default() };
+                assert_eq!(
+                    compute_forecasts(&[(*input, load)])[0].executed.expected.unwrap().0 / 3_600_000,
+                    expected_hour
+                );
+            };
+            forecast_with_health(check_load, &VoteProgress::default(), &create_lossy_health(40));
+        }
+    }
+
+    /// Each pass carries 480 bytes, which is less than a root proof.
+    #[test]
     fn delay_command_that_exceeds_a_pass_of_a_slow_uplink() {
         let check_burn = |input: &mut ForecastInput<'_>| {
             let contacts = input.plan.get_contacts().iter().map(|contact| Contact { bytes_per_s: 1, ..*contact });

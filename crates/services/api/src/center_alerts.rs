@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use std::{collections::BTreeMap, time::Duration};
 
-/// An epoch that has ended without its closing entry is reported for this long after its successor's first entry.
+/// An epoch that has ended without its closing entry is reported for this long after its successor's first entry, or until a `relog`.
 const REPORTED_PERIOD_MS: u64 = 86_400_000;
 const READ_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -112,6 +112,7 @@ impl CenterMonitor {
         let first =
             self.read_leaf(client, EntryLocation { log: LogId { epoch: log.epoch + 1, ..log }, index: 0 }).await;
         first.is_none_or(|(time, _)| now.get_ms_since(time) < REPORTED_PERIOD_MS)
+            && tokio::time::timeout(READ_TIMEOUT, client.is_relog_complete(log)).await != Ok(true)
     }
 
     /// Returns the time of the leaf, and whether it is a closing entry.

@@ -134,6 +134,7 @@ impl From<CommandRefusal> for ApiError {
             | CommandRefusal::Conflict { .. }
             | CommandRefusal::Repeated { .. }
             | CommandRefusal::ConflictsUnknown { .. }
+            | CommandRefusal::ConcurrentApproval { .. }
             | CommandRefusal::Orphaned { .. } => create_conflict(refusal.get_reason()),
             _ => Self::from_invalid_request(&refusal),
         };

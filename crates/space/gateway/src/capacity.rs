@@ -3,7 +3,7 @@
 use orbital_command::GateLimits;
 use orbital_command::courier::{CARRIAGE_BUDGET_BYTES, Courier, OPERATOR_SHARE_BYTES};
 use orbital_contact_plan::{Contact, ContactPlan};
-use orbital_protocol::gateway::{ExceededLimit, ExcessOrder, MAX_OPEN_COMMANDS_PER_AUTHOR, OrderSummary};
+use orbital_protocol::gateway::{ExceededLimit, ExcessOrder, MAX_OPEN_COMMANDS_PER_AUTHOR, OrderSummary, QueuedLoad};
 use orbital_protocol::*;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -42,6 +42,22 @@ impl Announcements {
         let commands = held.filter(|(_, command)| !command.order.action.is_control());
         orders.extend(commands.map(|(id, command)| (id, OrderSummary::from_command(command, registry))));
         orders.into_values().collect()
+    }
+
+    /// Lists the loads among [`Self::list_open_orders`] in the order of their transfer, with the announced ones last.
+    pub fn list_loads(
+        &self,
+        now: MissionTime,
+        courier: &Courier,
+        registry: &Registry,
+        target: NodeId,
+    ) -> Vec<QueuedLoad> {
+        let held_ids = courier.list_loads_in_transfer_order(now, target);
+        let find_index = |order: &OrderSummary| held_ids.iter().position(|id| *id == order.id);
+        let mut orders = self.list_open_orders(now, courier, registry, target);
+        orders.retain(|order| order.image.is_some() && now <= order.start_deadline);
+        orders.sort_by_cached_key(|order| (find_index(order).unwrap_or(usize::MAX), order.start_time));
+        orders.into_iter().map(|order| QueuedLoad { order, is_released: find_index(&order).is_some() }).collect()
     }
 }
 

@@ -129,6 +129,16 @@ pub trait GatewayMachine: RadioNode {
         false
     }
 
+    /// Answers [`gateway::GatewayRequest::FindUnloggedCommands`]. A test double has no unlogged entry.
+    fn find_unlogged_commands(&self, _ids: &[CommandId]) -> Vec<CommandId> {
+        Vec::new()
+    }
+
+    /// Answers [`gateway::GatewayRequest::ListLoads`]. A test double has none.
+    fn list_loads(&self, _now: MissionTime, _targets: &[NodeId]) -> Vec<gateway::QueuedLoad> {
+        Vec::new()
+    }
+
     /// A test double reports no pass.
     fn get_link_report(&self, _now: MissionTime) -> LinkReport {
         LinkReport::default()

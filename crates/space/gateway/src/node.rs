@@ -305,6 +305,20 @@ impl GatewayMachine for GatewayNode {
         self.relay.get_courier().has_blob(id)
     }
 
+    fn find_unlogged_commands(&self, ids: &[CommandId]) -> Vec<CommandId> {
+        let unlogged_ids = self.accounting.outbox.list_unlogged_commands();
+        ids.iter().copied().filter(|id| unlogged_ids.contains(id)).collect()
+    }
+
+    fn list_loads(&self, now: MissionTime, targets: &[NodeId]) -> Vec<gateway::QueuedLoad> {
+        let now = self.relay.get_clock().convert_reading(now);
+        let registry = &self.relay.get_root_state().registry;
+        let targets = std::collections::BTreeSet::from_iter(targets.iter().filter(|id| registry.has_satellite(**id)));
+        let list_loads =
+            |target: &NodeId| self.announcements.list_loads(now, self.relay.get_courier(), registry, *target);
+        targets.into_iter().flat_map(list_loads).collect()
+    }
+
     fn get_link_report(&self, now: MissionTime) -> LinkReport {
         LinkReport {
             passes: self.pass_log.list_passes(now, self.relay.get_plans().get_current_plan()),

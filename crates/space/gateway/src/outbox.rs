@@ -158,6 +158,11 @@ impl Outbox {
         self.unlogged_ids.len()
     }
 
+    /// Lists the commands that those entries name.
+    pub fn list_unlogged_commands(&self) -> BTreeSet<CommandId> {
+        self.unlogged_ids.iter().flat_map(|id| self.entries[id].entry.list_command_ids()).collect()
+    }
+
     pub fn get_exhausted_shares(&mut self) -> &BTreeSet<Share> {
         self.exhausted_shares.get_or_insert_with(|| {
             [&self.usage.deliveries, &self.usage.reports]
@@ -422,6 +427,17 @@ mod tests {
         assert!(written_bytes < 200 * MAX_PARTIAL_BYTES, "{written_bytes}");
         disk.remove(&RecordName::OutboxBase);
         assert!(!Outbox::from_records(&mut Records::from(&disk)).1);
+    }
+
+    #[test]
+    fn list_command_of_uplink_until_its_receipt() {
+        let mut outbox = Outbox::default();
+        let event = DeliveryEvent::Uplinked { satellite: NodeId(3) };
+        let delivery = Delivery { command: Hash([1; 32]), event, time: MissionTime(1) };
+        outbox.queue_entry(CENTERS[0], Arc::new(Entry::Delivery(Box::new(delivery))), Share::Superseded);
+        assert_eq!(outbox.list_unlogged_commands(), [Hash([1; 32])].into());
+        outbox.record_receipt(0, CENTERS[0]);
+        assert!(outbox.list_unlogged_commands().is_empty());
     }
 
     #[test]

@@ -4,7 +4,7 @@ use crate::GatewayMachine;
 use orbital_protocol::MissionTime;
 use orbital_protocol::gateway::{GatewayRequest, GatewayResponse};
 
-/// Returns `None` for an upload or a request for the head, which the driver answers.
+/// Returns `None` for an upload, an announcement or a request for the head, which the driver answers.
 pub fn answer_query(
     node: &mut (impl GatewayMachine + ?Sized),
     now: MissionTime,
@@ -44,6 +44,8 @@ pub fn answer_query(
         GatewayRequest::FindBlobs(ref ids) => {
             GatewayResponse::StoredBlobs(ids.iter().copied().filter(|id| node.has_blob(*id)).collect())
         }
+        GatewayRequest::FindUnloggedCommands(ref ids) => GatewayResponse::Commands(node.find_unlogged_commands(ids)),
+        GatewayRequest::ListLoads(ref targets) => GatewayResponse::Loads(node.list_loads(now, targets)),
         GatewayRequest::GetLinkReport => {
             let mut report = node.get_link_report(now);
             report.stalled_commands.clear();
@@ -62,7 +64,8 @@ pub fn answer_query(
         GatewayRequest::GetHead { .. }
         | GatewayRequest::UploadBlob(_)
         | GatewayRequest::RelayBlob { .. }
-        | GatewayRequest::AnnounceOrders { .. } => {
+        | GatewayRequest::AnnounceOrders { .. }
+        | GatewayRequest::AnnounceApproval { .. } => {
             return None;
         }
     })

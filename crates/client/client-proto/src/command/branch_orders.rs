@@ -33,6 +33,14 @@ impl Client {
         &self,
         certified: &CertifiedTrees,
     ) -> Result<Vec<LoggedEntry>, ClientError> {
+        Ok(self.collect_orders_by_tree(certified).await?.into_iter().map(|(_, order)| order).collect())
+    }
+
+    /// Returns the result of [`Self::collect_branch_orders`], with a tree that has each order.
+    pub(super) async fn collect_orders_by_tree(
+        &self,
+        certified: &CertifiedTrees,
+    ) -> Result<Vec<(Checkpoint, LoggedEntry)>, ClientError> {
         let mut orders = Vec::new();
         for branch in self.find_branches(certified).await {
             match async { self.read_branch_orders(certified.anchor, branch?, &mut orders).await }.await {
@@ -50,7 +58,7 @@ impl Client {
         &self,
         anchor: Checkpoint,
         branch: LogBranch,
-        orders: &mut Vec<LoggedEntry>,
+        orders: &mut Vec<(Checkpoint, LoggedEntry)>,
     ) -> Result<(), ClientError> {
         let LogBranch { tree, first_index: mut start_index } = branch;
         while start_index < tree.size {
@@ -73,7 +81,9 @@ impl Client {
                 status: self.get_session().get_branch_status(anchor, batch.start.index),
                 leaf: batch.leaves.swap_remove(0),
             });
-            orders.extend(entries.filter(|entry| matches!(entry.leaf.entry, Entry::Command(_))));
+            orders.extend(
+                entries.filter(|entry| matches!(entry.leaf.entry, Entry::Command(_))).map(|entry| (tree, entry)),
+            );
             if orders.len() > MAX_ORDER_COUNT {
                 return Err(Refusal::Invalid(format!(
                     "{} has over {MAX_ORDER_COUNT} orders outside its anchor",

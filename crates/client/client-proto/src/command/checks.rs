@@ -8,7 +8,7 @@ use orbital_protocol::*;
 use std::time::Duration;
 
 /// Bounds how long another center's silent gateway delays an issue. Only the own center's can refuse it, and gets a request's time.
-const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Client {
     /// Returns the context in which this client signs at `now`.

@@ -4,7 +4,7 @@ use super::report::CONCURRENT_LOOKUP_COUNT;
 use crate::channel::Channel;
 use crate::listing::fetch_locations;
 use crate::query::{Agreement, Query};
-use crate::{Client, ClientError, CommandReport, CommandScope, ProvenEntry};
+use crate::{ApprovalAnnouncement, Client, ClientError, CommandReport, CommandScope, ProvenEntry, RivalPair};
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use orbital_history::{ConflictFinder, Conflicts, LoggedEntry, MAX_CONFLICT_COUNT};
 use orbital_protocol::ledger::{OverlapQuery, Refusal, Request};
@@ -51,29 +51,33 @@ impl Client {
         orders.iter().map(|order| Conflicts { unlisted_center, ..finder.find_conflicts(order) }).collect()
     }
 
-    /// Fails if the approval of one of `reports` needs explicit consent. Call it before an approval that has none.
+    /// Fails if the approval of one of `reports` needs explicit consent. Call it just before an approval that has none.
     pub async fn check_conflicts(
         &self,
         center: NodeId,
         reports: &[CommandReport],
         now: MissionTime,
-    ) -> Result<(), ClientError> {
+    ) -> Result<ApprovalAnnouncement, ClientError> {
         let reports = reports.iter().filter(|report| report.needs_conflict_check(now));
-        self.check_order_conflicts(center, &Vec::from_iter(reports.map(|report| &report.command.order)), now).await
+        let (ids, orders): (_, Vec<_>) = reports.map(|report| (report.id, &report.command.order)).unzip();
+        self.announce_approval(ids, self.check_order_conflicts(center, &orders, now)).await
     }
 
-    /// Like [`Self::check_conflicts`], for orders whose reports have [`CommandReport::needs_conflict_check`].
+    /// The part of [`Self::check_conflicts`] that reads the ledgers, for orders whose reports have
+    /// [`CommandReport::needs_conflict_check`]. Its result is for [`Self::announce_approval`].
     pub async fn check_order_conflicts(
         &self,
         center: NodeId,
         orders: &[&CommandOrder],
         now: MissionTime,
-    ) -> Result<(), ClientError> {
-        let results = self.find_conflicts(center, orders, now).await;
-        Ok(orders
-            .iter()
-            .zip(results)
-            .try_for_each(|(order, conflicts)| conflicts.check_approval(order.compute_id()))?)
+    ) -> Result<Vec<RivalPair>, ClientError> {
+        let mut pairs = Vec::new();
+        for (order, conflicts) in orders.iter().zip(self.find_conflicts(center, orders, now).await) {
+            let id = order.compute_id();
+            conflicts.check_approval(id)?;
+            pairs.extend(conflicts.list_rivals().map(|rival| (id, rival)));
+        }
+        Ok(pairs)
     }
 
     async fn fetch_overlapping_reports(&self, center: NodeId, orders: &[&CommandOrder]) -> OverlappingReports {

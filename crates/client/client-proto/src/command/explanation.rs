@@ -346,6 +346,11 @@ impl Explainer<'_> {
                 CommandStage::Reported(outcome.kind)
             ));
         }
+        if let Some(center) = self.progress.evidence.unread_governance_center.filter(|_| !self.status.is_terminal) {
+            warnings.push(format!(
+                "WARNING: center {center} has not listed its governance operations, so a pending one may void the command."
+            ));
+        }
         if self.progress.evidence.is_cancellation_voiding_pending {
             warnings.push(
                 "WARNING: a pending governance operation voids its cancellation, unless that arrives first. Another \

@@ -1,5 +1,6 @@
 //! Issues commands, and reports what became of them.
 
+mod approval_announcement;
 mod attachments;
 mod branch_orders;
 mod chains;
@@ -16,6 +17,7 @@ mod report;
 mod time_search;
 mod watermark;
 
+pub use approval_announcement::{ApprovalAnnouncement, RivalPair};
 pub use explanation::{Explanation, ForecastState, ObstacleText};
 pub use follower::{CommandFollower, CommandScope, FollowerCheckpoint, OpenCommandFollower, UnreadLog};
 pub use issue::OrderOptions;

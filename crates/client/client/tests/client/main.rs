@@ -6,6 +6,7 @@ mod commands;
 mod durable;
 mod finality;
 mod governance_reads;
+mod incomplete_reads;
 mod mirror_reports;
 mod mock;
 mod periods;

@@ -109,6 +109,10 @@ pub enum CommandRefusal {
         "the conflicts of command {command} are unknown, because neither center {center} nor a mirror has listed its commands; try again, or approve with explicit consent"
     )]
     ConflictsUnknown { command: CommandId, center: NodeId },
+    #[error(
+        "command {command} can start at the same time as command {other}, which someone is approving; check that, and try again or approve with explicit consent"
+    )]
+    ConcurrentApproval { command: CommandId, other: CommandId },
     #[error(transparent)]
     Excess(gateway::ExcessOrder),
     #[error(transparent)]
@@ -138,7 +142,7 @@ impl CommandRefusal {
             Self::Staged(_) | Self::PredecessorOmitted { .. } | Self::BeforePredecessor(_) | Self::WindowTooLate(_) => {
                 "invalid"
             }
-            Self::Conflict { .. } | Self::ConflictsUnknown { .. } => "conflict",
+            Self::Conflict { .. } | Self::ConflictsUnknown { .. } | Self::ConcurrentApproval { .. } => "conflict",
             Self::NoGroup(_) => "no-group",
             Self::NotApproved(_) => "not-approved",
             Self::Superseded { .. } => "superseded",

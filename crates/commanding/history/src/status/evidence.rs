@@ -21,6 +21,8 @@ pub struct StatusEvidence {
     pub is_voiding_pending: bool,
     /// Whether such an operation voids each of its effective cancellations.
     pub is_cancellation_voiding_pending: bool,
+    /// A center that has answered the lookup, but has not listed its governance operations. One of them may void the command.
+    pub unread_governance_center: Option<NodeId>,
     /// Whether a quorum of the root needs satellites that are silent or do not vote.
     pub lacks_quorum: bool,
 }

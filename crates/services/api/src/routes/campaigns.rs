@@ -143,7 +143,7 @@ pub(super) async fn approve_campaign(
         // The submission can be one of several, and a conflict of a later one would leave the campaign released in part.
         let is_partial = unapproved.len() > request.signed.submission.entries.len();
         let orders = unapproved.into_iter().filter(|_| is_partial).map(|report| &report.command.order);
-        request.check_order_conflicts(orders.collect()).await
+        request.check_order_conflicts(orders.collect()).await.map(drop)
     };
     request.relay_submission(check).await
 }

@@ -7,6 +7,7 @@ use crate::{
 };
 use axum::{Json, extract::State};
 use futures::future::join_all;
+use orbital_client::{ApprovalAnnouncement, RivalPair};
 use orbital_history::{ConflictFinder, Conflicts};
 use orbital_orders::AttachmentSummary;
 use orbital_protocol::*;
@@ -29,8 +30,8 @@ pub(super) async fn find_conflicts(state: &ServerState, orders: &[Option<&Comman
 
 pub(super) async fn summarize_attachments(state: &ServerState, order: &CommandOrder) -> Vec<AttachmentSummary> {
     let summarize_file = async |attachment: &Attachment| {
-        let proven =
-            timeout(GATEWAY_TIMEOUT, state.client.find_attachment(attachment.content.digest)).await.ok().flatten();
+        let result = timeout(GATEWAY_TIMEOUT, state.client.find_attachment(attachment.content.digest)).await;
+        let proven = result.ok().and_then(Result::ok).flatten();
         AttachmentSummary::new(attachment, proven.as_ref().and_then(|proven| proven.entry.leaf.entry.get_attachment()))
     };
     join_all(order.list_attachments().iter().take(MAX_ATTACHMENT_COUNT).map(summarize_file)).await
@@ -40,24 +41,34 @@ pub(super) async fn get_attachment(
     State(state): SharedState,
     Path(digest): Path<Hash>,
 ) -> ApiResult<Json<ProvenEntryBody>> {
-    let create_error = || ApiError::from_not_found(format!("no center that answers has attachment {digest}"));
-    Ok(Json(ProvenEntryBody::new(state.client.find_attachment(digest).await.ok_or_else(create_error)?)))
+    let create_error = || ApiError::from_not_found(format!("no center has attachment {digest}"));
+    Ok(Json(ProvenEntryBody::new(state.client.find_attachment(digest).await?.ok_or_else(create_error)?)))
 }
 
 impl SubmissionRequest {
     /// Fails if the submission has the approval that releases a command whose conflicts need consent, and the request has none.
-    pub async fn check_conflicts(&self) -> ApiResult<()> {
+    pub async fn check_conflicts(&self) -> ApiResult<ApprovalAnnouncement> {
         let commands = self.signed.submission.entries.iter().filter_map(Entry::get_command);
         let approved = commands.filter(|command| command.signatures.len() > 1);
-        self.check_order_conflicts(approved.map(|command| &command.order).collect()).await
+        let orders = self.select_checked_orders(approved.map(|command| &command.order).collect());
+        let ids = orders.iter().map(|order| order.compute_id()).collect();
+        self.state.client.announce_approval(ids, self.check_order_conflicts(orders)).await
     }
 
-    /// Does the same for an approval of `orders`.
-    pub async fn check_order_conflicts(&self, mut orders: Vec<&CommandOrder>) -> ApiResult<()> {
+    fn select_checked_orders<'a>(&self, mut orders: Vec<&'a CommandOrder>) -> Vec<&'a CommandOrder> {
+        let table = &self.state.client.get_session().get_head().state.registry.hazard_table;
+        orders
+            .retain(|order| !self.allows_conflicts && table.classify_action(&order.action) == CommandClass::Hazardous);
+        orders
+    }
+
+    /// Does the same for an approval of `orders`, without an announcement.
+    pub async fn check_order_conflicts(&self, orders: Vec<&CommandOrder>) -> ApiResult<Vec<RivalPair>> {
         let registry = &self.state.client.get_session().get_head().state.registry;
-        orders.retain(|order| registry.hazard_table.classify_action(&order.action) == CommandClass::Hazardous);
-        if self.allows_conflicts || orders.is_empty() {
-            return Ok(());
+        let orders = self.select_checked_orders(orders);
+        let mut pairs = Vec::new();
+        if orders.is_empty() {
+            return Ok(pairs);
         }
         let now = self.state.clock.get_time();
         let results = find_conflicts(&self.state, &Vec::from_iter(orders.iter().copied().map(Some))).await;
@@ -67,14 +78,15 @@ impl SubmissionRequest {
             let id = order.compute_id();
             if catalog.get_report(id).is_none_or(|report| report.needs_conflict_check(now)) {
                 conflicts.check_approval(id)?;
+                pairs.extend(conflicts.list_rivals().map(|rival| (id, rival)));
                 unchecked_orders.extend(conflicts.may_have_more_conflicts.then_some(order));
             }
         }
         drop(catalog);
         // The catalog may lag, or lack a center. Validators of format 3 have no index that would show more.
         if registry.get_format() >= FleetFormat::V4 {
-            self.state.client.check_order_conflicts(self.get_center(), &unchecked_orders, now).await?;
+            pairs.extend(self.state.client.check_order_conflicts(self.get_center(), &unchecked_orders, now).await?);
         }
-        Ok(())
+        Ok(pairs)
     }
 }

@@ -94,8 +94,11 @@ impl SubmissionRequest {
         let client = &self.state.client;
         let submission = &self.signed.submission;
         let check = async {
-            let (result, consent) = tokio::join!(check, self.check_conflicts());
-            result.and(consent)?;
+            let (result, announcement) = tokio::join!(check, self.check_conflicts());
+            if let (Err(_), Ok(announcement)) = (&result, &announcement) {
+                announcement.withdraw_commands().await;
+            }
+            result.and(announcement)?;
             let commands = submission.entries.iter().filter_map(Entry::get_command);
             let new_commands = Vec::from_iter(commands.filter(|command| command.signatures.len() <= 1));
             ApiResult::Ok(client.announce_commands(self.get_center(), &new_commands).await?)

@@ -116,6 +116,17 @@ impl Courier {
         images
     }
 
+    /// Lists the held loads of `target` in the order of [`Self::order_images`], without charging their margins.
+    pub fn list_loads_in_transfer_order(&self, now: MissionTime, target: NodeId) -> Vec<CommandId> {
+        if !self.bundles.has_any_load(target) {
+            return Vec::new();
+        }
+        let mut loads = self.rank_loads(now, target);
+        loads.retain(|load| load.held.get_order().satellite == target);
+        let transfers = self.order_transfers(now, &loads, &mut self.images.margin_usage.clone());
+        transfers.into_iter().map(|load| load.command).collect()
+    }
+
     /// Returns the usage of the held loads' margins, with the chunks that have arrived since the last call.
     fn take_margin_usage(&mut self) -> MarginUsage {
         let mut margin_usage = std::mem::take(&mut self.images.margin_usage);

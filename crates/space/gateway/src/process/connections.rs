@@ -132,6 +132,7 @@ pub async fn serve_client(
             GatewayRequest::UploadBlob(_)
             | GatewayRequest::RelayBlob { .. }
             | GatewayRequest::AnnounceOrders { is_draft: false, .. }
+            | GatewayRequest::AnnounceApproval { .. }
                 if !may_upload =>
             {
                 GatewayResponse::Refused("an upload needs the operator, approver or relay role".into())

@@ -1,5 +1,6 @@
 //! The gateway's process driver. One thread owns the node and its disk; a tokio runtime owns the TCP connections.
 
+mod approvals;
 mod client_limits;
 mod client_registry;
 mod connections;
@@ -8,6 +9,7 @@ mod network;
 
 use crate::{GatewayEffects, GatewayMachine, GatewayNode, ValidatorMessage, WanMessage};
 use anyhow::{Context, ensure};
+use approvals::AnnouncedApprovals;
 use client_registry::ClientRegistryPublisher;
 use connections::{Link, WanFrame};
 use ledger_writer::LedgerWriter;
@@ -110,6 +112,7 @@ pub struct GatewayProcess<Node> {
     permits: Vec<ProcessingPermit>,
     addresses: watch::Sender<PeerAddresses>,
     ledger_writer: LedgerWriter,
+    approvals: AnnouncedApprovals,
     uptime: UptimeClock,
     last_check_uptime_ms: u64,
     /// The links with lower identifiers are from before the end of the last pause.
@@ -166,6 +169,7 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
             permits: Vec::new(),
             addresses: network.addresses.clone(),
             ledger_writer: LedgerWriter::new(network),
+            approvals: AnnouncedApprovals::default(),
             _runtime: runtime,
         })
     }
@@ -280,6 +284,9 @@ impl<Node: GatewayMachine> GatewayProcess<Node> {
             }
             GatewayRequest::AnnounceOrders { orders, is_draft } => GatewayResponse::ExcessOrder(
                 self.node.handle_announcement(now, (!is_draft).then_some(principal), &orders),
+            ),
+            GatewayRequest::AnnounceApproval { nonce, commands, rivals } => GatewayResponse::Commands(
+                self.approvals.handle_announcement(Instant::now(), (principal, nonce), commands, rivals),
             ),
             GatewayRequest::UploadBlob(bytes) => self.store_blob(now, principal, &bytes),
             GatewayRequest::RelayBlob { uploader, bytes } => {

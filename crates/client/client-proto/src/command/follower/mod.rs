@@ -9,7 +9,7 @@ pub use checkpoint::FollowerCheckpoint;
 pub use open_commands::OpenCommandFollower;
 pub use scope::CommandScope;
 
-use crate::{Client, ClientError, CommandReport, Job, LoggedPlanChanges};
+use crate::{Client, ClientError, CommandReport, ControlPage, Job, LoggedPlanChanges};
 use futures::channel::oneshot;
 use futures::{future::join_all, lock::OwnedMutexGuard};
 use orbital_history::{CommandCatalog, FleetKeys, SatelliteVersion};
@@ -30,7 +30,7 @@ pub struct UnreadLog {
     /// Whether every entry that survives was read: the log's mirror, or the part of the log that is not lost.
     #[serde(skip)]
     pub is_remainder_read: bool,
-    /// Whether only the undecided tail of a closed log may be missing. Gateways log its deliveries and outcomes again.
+    /// Whether only entries outside the anchor of a closed log may be missing. Gateways log its deliveries and outcomes again.
     #[serde(skip)]
     lacks_only_tail: bool,
     /// Whether the log is closed, and every holder has answered that it lacks the rest.
@@ -80,6 +80,10 @@ struct LogProgress {
     /// The log's root state and whether a fork was known, before the other entries were read. Their status holds until
     /// either changes.
     ruling: Option<(LogState, bool)>,
+    /// See [`ControlPage::unread_holder`]. The entries that are not root-final are read again once every holder answers.
+    unread_holder: Option<(NodeId, ValidatorId)>,
+    /// Whether a read under `ruling` has reached the end of the log with the answer of every holder.
+    has_read_all_holders: bool,
     /// The trees of a forked log whose orders are in the catalog, with their status under `ruling`.
     branch_trees: Option<Vec<Checkpoint>>,
     /// Whether the catalog has the time of the log's first entry.
@@ -203,18 +207,24 @@ impl CommandFollower {
                 Some(Ok(Ok(()) | Err(ClientError::Refused(crate::Refusal::Unavailable)))) => true,
                 _ => false,
             };
-            let lacks_only_tail = matches!(result, Some(Ok(Ok(()))))
-                && self.client.get_session().get_root_log(log).is_some_and(|state| state.is_tail_undecided());
+            let lacks_only_tail = matches!(result, Some(Ok(Ok(())))) && !self.client.get_session().is_contested(log);
+            let is_tail_undecided =
+                self.client.get_session().get_root_log(log).is_some_and(|state| state.is_tail_undecided());
             let is_lost = matches!(result, Some(Ok(Err(ClientError::Refused(crate::Refusal::Unavailable)))))
                 && self.client.get_session().get_head().state.get_active_validators(log).is_none();
             let reason = match result {
                 Some(Ok(Ok(()))) if self.client.get_session().is_contested(log) => {
                     "the log has forked, and the branch that was not read may still win".to_owned()
                 }
-                Some(Ok(Ok(()))) if lacks_only_tail => {
+                Some(Ok(Ok(()))) if is_tail_undecided => {
                     "the log has an undecided tail, and a part of it that was not read may be root-final".to_owned()
                 }
-                Some(Ok(Ok(()))) => return None,
+                Some(Ok(Ok(()))) => {
+                    let (center, number) = self.logs.lock().get(&log)?.unread_holder?;
+                    format!(
+                        "validator {number} of center {center} has not answered, and may hold further orphaned entries"
+                    )
+                }
                 Some(Ok(Err(error))) => error.to_string(),
                 Some(Err(error)) => error.to_string(),
                 None => format!("the read has not finished within {} ms", timeout.as_millis()),
@@ -284,12 +294,19 @@ impl CommandFollower {
         reports
     }
 
-    /// Entries whose status may have changed stay in the catalog until a page replaces them, so that an outage of a
-    /// center does not remove its commands.
     async fn read_log(&self, log: LogId) -> Result<(), ClientError> {
         Box::pin(self.skip_old_entries(log)).await?;
         Box::pin(self.compare_checkpoint(log)).await?;
+        while self.read_pages(log).await? {}
+        self.read_start_time(log).await;
+        self.read_branch_orders(log).await
+    }
+
+    /// Entries whose status may have changed stay in the catalog until a page replaces them, so that an outage of a
+    /// center does not remove its commands. Returns whether it has rewound, because an unread holder now answers.
+    async fn read_pages(&self, log: LogId) -> Result<bool, ClientError> {
         let mut start = self.rewind_to_stale_entries(log).await;
+        let mut have_holders_answered = true;
         // No entry follows a closing one, so a log that was read up to that needs no request.
         let closed_state = self
             .client
@@ -298,12 +315,17 @@ impl CommandFollower {
             .filter(|state| state.status == EpochStatus::Closed && !orbital_history::may_have_lost_tail(state));
         let mut end_index = closed_state.map(|state| state.get_size());
         while start.index < end_index.unwrap_or(u64::MAX) {
-            let page = self.client.collect_bounded_entries(start, &mut end_index).await?;
+            let ControlPage { entries: page, unread_holder } =
+                self.client.collect_bounded_entries(start, &mut end_index).await?;
             let end = EntryLocation { log, index: page.last().map_or(u64::MAX, |(last, _)| last.index + 1) };
             let mut catalog = self.catalog.lock().await;
             let mut logs = self.logs.lock();
             let progress = logs.entry(log).or_default();
             catalog.remove_entries(start..end);
+            have_holders_answered &= unread_holder.is_none();
+            if !progress.has_read_all_holders {
+                progress.unread_holder = unread_holder.or(progress.unread_holder);
+            }
             let is_full = page.len() >= ledger::MAX_LOCATION_COUNT as usize;
             progress.backlog =
                 page.last().filter(|_| is_full).map(|(_, last)| (last.entry.leaf.time, self.client.get_time()));
@@ -320,8 +342,14 @@ impl CommandFollower {
             }
             start = end;
         }
-        self.read_start_time(log).await;
-        self.read_branch_orders(log).await
+        let mut logs = self.logs.lock();
+        let progress = logs.entry(log).or_default();
+        let needs_repetition = have_holders_answered && progress.unread_holder.take().is_some();
+        if needs_repetition {
+            progress.next_index = progress.final_index;
+        }
+        progress.has_read_all_holders |= have_holders_answered && !needs_repetition;
+        Ok(needs_repetition)
     }
 
     fn record_plan_change(&self, leaf: &Leaf) {
@@ -376,6 +404,7 @@ impl CommandFollower {
             }
             progress.ruling = ruling;
             progress.branch_trees = None;
+            (progress.unread_holder, progress.has_read_all_holders) = (None, false);
             progress.next_index = progress.final_index;
         }
         EntryLocation { log, index: progress.next_index }
