@@ -9,7 +9,7 @@
 **Fix.** The order and 1,500 bytes of proof use the same capacities as an image, behind each pass's root traffic. If they take over two minutes, the trial's arrival moves to their end.
 
 **A wrong guess.** The first version charged an opening exchange of 1,500 bytes, and both seeds still failed. The trace showed that the pass had carried 12 kB of root blocks first. The bytes before a pass's first command have a median of 1.3 kB and a 90th percentile of 10.7 kB
-in that seed (18 passes), and 19 and 24 kB with 31 satellites (448 passes). The image's model, with 8 and 24 kB, is closer.
+in that seed (18 passes), and 19 and 24 kB with 31 satellites (448 passes). The image's model, with 8 and 24 kB, is closer, and both seeds pass with it.
 
 **Limit.** The model lets a command continue in the next pass, while a gateway starts it again. Other commands in the same pass are not counted.
 
