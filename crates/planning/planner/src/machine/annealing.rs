@@ -13,8 +13,8 @@ const COMMAND_MOVE_PERCENT: u32 = 20;
 pub(super) struct Objective {
     pub limits: Limits,
     pub waits: WaitCost,
-    /// The cost of one booking or cancellation.
-    pub change_cost: f64,
+    /// Per slot, the cost of its booking or cancellation.
+    pub change_costs: Vec<f64>,
     /// The cost of two passes that are close together at one station.
     pub crowding_cost: f64,
     pub max_booking_count: usize,
@@ -26,8 +26,10 @@ pub(super) struct Annealer<'a> {
     random: SmallRng,
     /// The bookings at the start that may be cancelled, by index.
     initial_slots: Vec<Slot>,
-    /// The numbers of new bookings and of cancellations.
-    change_counts: [i32; 2],
+    /// The number of new bookings.
+    booking_count: i32,
+    /// The sum of [`Objective::change_costs`] over the new bookings and the cancellations.
+    change_cost: f64,
     /// The sum of [`Schedule::compute_crowding_change`] since the start.
     crowding_change: i32,
 }
@@ -37,7 +39,7 @@ impl<'a> Annealer<'a> {
         let mut initial_slots =
             Vec::from_iter(schedule.list_slots().filter(|slot| !schedule.problem.is_fixed(slot)).copied());
         initial_slots.sort_unstable_by_key(|slot| slot.index);
-        Self { schedule, objective, random, initial_slots, change_counts: [0; 2], crowding_change: 0 }
+        Self { schedule, objective, random, initial_slots, booking_count: 0, change_cost: 0.0, crowding_change: 0 }
     }
 
     pub fn compute_cost(&self) -> f64 {
@@ -68,17 +70,35 @@ impl<'a> Annealer<'a> {
                 continue;
             }
             let max_cost = cost - temperature * self.random.random::<f64>().ln();
-            self.count_changes(1);
-            if let Some(changed_cost) = self.compute_cost_below(max_cost) {
-                cost = changed_cost;
-                self.objective.waits.commit_changes();
-                self.schedule.commit_changes();
-            } else {
-                self.count_changes(-1);
-                self.objective.waits.revert_changes();
-                self.schedule.revert_changes();
+            cost = self.finish_move(max_cost).unwrap_or(cost);
+        }
+    }
+
+    /// Restores each cancelled booking whose cancellation gains less than it costs. Random moves miss most of those in a
+    /// large fleet.
+    pub fn restore_bookings(&mut self) {
+        let mut cost = self.compute_cost();
+        for slot in self.initial_slots.clone() {
+            if self.schedule.is_free(&slot) {
+                self.schedule.book_slot(slot);
+                cost = self.finish_move(cost).unwrap_or(cost);
             }
         }
+    }
+
+    /// Commits the open transaction and returns the new cost, or reverts it if that exceeds `max_cost`.
+    fn finish_move(&mut self, max_cost: f64) -> Option<f64> {
+        self.count_changes(1);
+        let cost = self.compute_cost_below(max_cost);
+        if cost.is_some() {
+            self.objective.waits.commit_changes();
+            self.schedule.commit_changes();
+        } else {
+            self.count_changes(-1);
+            self.objective.waits.revert_changes();
+            self.schedule.revert_changes();
+        }
+        cost
     }
 
     fn make_move(&mut self) -> Option<()> {
@@ -97,17 +117,19 @@ impl<'a> Annealer<'a> {
         self.objective.limits.apply_changes(self.schedule.problem, changes, direction);
         self.crowding_change += i32::from(direction) * self.schedule.compute_crowding_change();
         for (slot, sign) in changes {
+            let cost = f64::from(sign * direction) * self.objective.change_costs[slot.index as usize];
             if self.initial_slots.binary_search_by_key(&slot.index, |initial| initial.index).is_ok() {
-                self.change_counts[1] -= i32::from(sign * direction);
+                self.change_cost -= cost;
             } else {
-                self.change_counts[0] += i32::from(sign * direction);
+                self.change_cost += cost;
+                self.booking_count += i32::from(sign * direction);
             }
         }
     }
 
     fn compute_cost_below(&mut self, max_cost: f64) -> Option<f64> {
         let booking_cost = self.compute_booking_cost();
-        if booking_cost > max_cost || self.change_counts[0] as usize > self.objective.max_booking_count {
+        if booking_cost > max_cost || self.booking_count as usize > self.objective.max_booking_count {
             return None;
         }
         let cost = booking_cost + self.objective.waits.apply_changes(&self.schedule)?;
@@ -115,9 +137,8 @@ impl<'a> Annealer<'a> {
     }
 
     fn compute_booking_cost(&self) -> f64 {
-        let [booking_count, cancellation_count] = self.change_counts;
         self.objective.limits.compute_cost()
-            + self.objective.change_cost * f64::from(booking_count + cancellation_count)
+            + self.change_cost
             + self.objective.crowding_cost * f64::from(self.crowding_change)
     }
 }

@@ -191,16 +191,28 @@ impl Limits {
 
 impl Step<'_> {
     /// Returns the limits of changes to passes that start before `end`. The fleet's limits hold at every whole hour.
-    /// A pass that is known to be missed is free, and probes and urgent and pinned passes are beside the budget.
+    /// A pass that is known to be missed is free, and urgent and pinned passes are beside the budget.
     pub fn create_rebooking_limits(&self, end: MissionTime) -> Limits {
         let start = self.history.get_start();
         let now = self.input.now;
         let hours = (now.0 / HOUR_MS + 1..=end.0.div_ceil(HOUR_MS)).map(|hour| MissionTime(hour * HOUR_MS));
         let list_bookings =
             || self.history.list_started_passes().copied().chain(self.draft.list_passes(now..end.add_ms(HOUR_MS)));
+        // A satellite that is down may have flown its crosslinks until its first missed ground pass.
+        let first_misses = BTreeMap::from_iter(
+            self.down_nodes.iter().filter_map(|&node| Some((node, self.history.list_unheard_starts(node).last()?))),
+        );
+        // A probe may succeed, so it is charged while other passes can still make room for it.
+        let probe_starts = now..now.add_ms(self.options.lead_ms + HOUR_MS);
+        let has_failed = |pass: &Pass| {
+            if !pass.is_crosslink() {
+                return self.has_down_node(pass) && !probe_starts.contains(&pass.start);
+            }
+            pass.get_nodes().iter().any(|node| first_misses.get(node).is_some_and(|start| *start <= pass.start))
+        };
         let is_free = |pass: &Pass| {
             self.history.get_result(pass) == Some(PassResult::Missed)
-                || self.has_down_node(pass)
+                || has_failed(pass)
                 || self.is_urgent(pass)
                 || self.pinned.contains(pass)
         };

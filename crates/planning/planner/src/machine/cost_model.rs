@@ -48,7 +48,7 @@ impl Step<'_> {
         let open_commands = match goal {
             Goal::Renewal => Vec::new(),
             Goal::Deadlines(_) => self.list_deliverable_commands(),
-            Goal::Review | Goal::Rebooking | Goal::Rebalancing => self.list_open_commands(),
+            Goal::Review | Goal::Rebooking => self.list_open_commands(),
         };
         let has_deadline =
             open_commands.iter().any(|command| command.deadline <= period.all.end && !self.is_target_down(command));

@@ -14,6 +14,8 @@ const RECOVERED_PERIOD_MS: u64 = 47 * HOUR_MS;
 const ANSWER_TIMEOUT_MS: u64 = 3 * 60_000;
 /// A gateway that restarts within this time keeps its passes.
 const GATEWAY_TIMEOUT_MS: u64 = 5 * 60_000;
+/// A station is flapping while its last two outages have both ended within this time.
+const FLAP_PERIOD_MS: u64 = 2 * HOUR_MS;
 
 #[derive(Debug, Default)]
 pub(super) struct History {
@@ -27,6 +29,8 @@ pub(super) struct History {
     /// The centers whose gateways answered the last time.
     reporting_centers: BTreeSet<NodeId>,
     unreachable_since: BTreeMap<NodeId, MissionTime>,
+    /// Per center, the ends of its gateway's last two outages, oldest first.
+    outage_ends: BTreeMap<NodeId, [Option<MissionTime>; 2]>,
     /// When and why each pass was booked. Of other instances' bookings, it has only the urgent ones.
     bookings: BTreeMap<Pass, (MissionTime, BookingReason)>,
     /// The crosslinks that should have relayed a vote and have not. No gateway reports a crosslink.
@@ -174,6 +178,12 @@ impl History {
         self.started_passes.iter()
     }
 
+    /// Lists the starts of the ground passes of `node` since it was last heard, latest first.
+    pub fn list_unheard_starts(&self, node: NodeId) -> impl Iterator<Item = MissionTime> {
+        let unheard = self.started_passes.iter().rev().take_while(move |pass| !self.is_heard_after(node, pass.start));
+        unheard.filter(move |pass| pass.has_node(node) && !pass.is_crosslink()).map(|pass| pass.start)
+    }
+
     pub fn get_booking(&self, pass: &Pass) -> Option<(MissionTime, BookingReason)> {
         self.bookings.get(pass).copied()
     }
@@ -202,6 +212,15 @@ impl History {
 
     pub fn is_heard_after(&self, node: NodeId, time: MissionTime) -> bool {
         self.last_heard_times.get(&node).is_some_and(|&heard_at| heard_at > time)
+    }
+
+    pub fn record_outage_end(&mut self, center: NodeId) {
+        let ends = self.outage_ends.entry(center).or_default();
+        *ends = [ends[1], Some(self.now)];
+    }
+
+    pub fn is_flapping(&self, node: NodeId) -> bool {
+        self.outage_ends.get(&node).and_then(|ends| ends[0]).is_some_and(|end| end.add_ms(FLAP_PERIOD_MS) > self.now)
     }
 
     /// Lists none while most gateways do not answer, because the fault may then be in the planner's own network.

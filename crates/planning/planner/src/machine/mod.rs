@@ -57,6 +57,8 @@ struct OpportunityIndex {
     /// The two-way opportunities, sorted.
     passes: Vec<Pass>,
     nodes: BTreeSet<NodeId>,
+    /// The mean time between two ground opportunities of one satellite.
+    ground_interval_ms: f64,
     antennas: Antennas,
 }
 
@@ -66,6 +68,14 @@ impl OpportunityIndex {
         if self.plans != plans {
             self.passes = list_two_way_passes(input.opportunities.get_contacts());
             self.nodes = self.passes.iter().flat_map(Pass::get_nodes).collect();
+            let period_ms = self
+                .passes
+                .first()
+                .zip(self.passes.last())
+                .map_or(0, |(first, last)| last.end.get_ms_since(first.start));
+            let satellite_count = self.nodes.iter().filter(|node| node.is_satellite()).count();
+            let ground_count = self.passes.iter().filter(|pass| !pass.is_crosslink()).count();
+            self.ground_interval_ms = period_ms as f64 * satellite_count as f64 / ground_count.max(1) as f64;
         }
         // Equal plans can name other sites.
         let is_same =
@@ -112,6 +122,7 @@ impl Planner {
         if !self.is_search_due(input, &triggers) {
             return Decision::default();
         }
+        self.record_outage_ends(input);
         self.index.follow_input(input);
         let mut step = Step::new(input, &self.options, &self.history, &self.index);
         step.retime_bookings();
@@ -137,6 +148,16 @@ impl Planner {
         if step.has_budget() { step.list_offers() } else { Vec::new() }
     }
 
+    /// Records the gateways that answer again after a search has taken their stations for down.
+    fn record_outage_ends(&mut self, input: &PlannerInput<'_>) {
+        let Some(last) = &self.last_search else { return };
+        for &center in &last.triggers.unreachable_stations {
+            if last.down_nodes.contains(&center) && matches!(input.reports.get(&center), Some(Some(_))) {
+                self.history.record_outage_end(center);
+            }
+        }
+    }
+
     fn collect_triggers(&self, input: &PlannerInput<'_>) -> Triggers {
         Triggers {
             plan: input.plan.clone(),
@@ -149,7 +170,6 @@ impl Planner {
 
     fn choose_goal(&self, triggers: &Triggers, down_nodes: &BTreeSet<NodeId>) -> Goal {
         match &self.last_search {
-            Some(last) if last.down_nodes.difference(down_nodes).any(|node| node.is_center()) => Goal::Rebalancing,
             Some(last) if last.triggers == *triggers && last.down_nodes == *down_nodes => Goal::Review,
             _ => Goal::Rebooking,
         }

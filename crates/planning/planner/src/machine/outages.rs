@@ -85,9 +85,7 @@ impl Step<'_> {
         {
             return None;
         }
-        let unheard =
-            self.history.list_started_passes().rev().take_while(|pass| !self.history.is_heard_after(node, pass.start));
-        let attempt_times = Vec::from_iter(unheard.filter(|pass| is_attempt(pass)).map(|pass| pass.start));
+        let attempt_times = Vec::from_iter(self.history.list_unheard_starts(node));
         let [last, first] = [attempt_times.first(), attempt_times.last()].map(|time| time.copied().unwrap_or_default());
         let max_interval_ms =
             if node.is_center() { MAX_STATION_PROBE_INTERVAL_MS } else { MAX_SATELLITE_PROBE_INTERVAL_MS };

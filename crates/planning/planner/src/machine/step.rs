@@ -25,8 +25,13 @@ const MAX_LATE_PROBABILITY: f32 = 0.005;
 /// A search of a large fleet makes fewer moves per pass, so that it takes a fraction of a second. Only a renewal makes more.
 const MAX_MOVE_COUNT: u64 = 60_000;
 const MAX_RENEWAL_MOVE_COUNT: u64 = 3_000_000;
-/// A booking or cancellation must gain this much. Half of it changes 35% more passes, and shortens waits by 1% at most.
+/// A booking or cancellation at the lead time must gain this much.
 const CHANGE_COST: f64 = 0.8;
+/// A later one must gain this much more per sweep: news often makes it obsolete, and a later search can still make it
+/// (`journal/fewer-plan-changes.md`).
+const CHANGE_COST_PER_SWEEP: f64 = 3.3;
+/// A change's gain is a sum over the open commands. Beyond this many, its cost grows with the square root of their number.
+const USUAL_COMMAND_COUNT: f64 = 15.0;
 /// [`Objective::crowding_cost`] times the number of satellites.
 const CROWDING_COST: f64 = 16.0;
 
@@ -62,8 +67,6 @@ pub(super) enum Goal {
     Review,
     /// A longer and hotter search, after news.
     Rebooking,
-    /// Rebooking after a station has returned. Changes are cheap, so that it regains its share of the passes.
-    Rebalancing,
 }
 
 impl<'a> Step<'a> {
@@ -106,6 +109,7 @@ impl<'a> Step<'a> {
                 health.satellites.len(),
                 health.quorum.size,
                 budget.compute_crosslink_share(),
+                index.ground_interval_ms,
             ),
             health,
             fleet,
@@ -199,11 +203,12 @@ impl<'a> Step<'a> {
                 annealer.run_moves((move_count / 8).min(MAX_MOVE_COUNT / 2), [0.6, 0.02]);
                 BookingReason::Rebooking
             }
-            Goal::Rebooking | Goal::Rebalancing => {
+            Goal::Rebooking => {
                 annealer.run_moves((move_count / 2).min(MAX_MOVE_COUNT), [0.9, 0.02]);
                 BookingReason::Rebooking
             }
         };
+        annealer.restore_bookings();
         let is_better = annealer.compute_cost() < initial_cost;
         let mut passes = annealer.schedule.list_passes();
         debug_assert!(annealer.has_exact_cost(), "the incremental cost differs from that of the schedule");
@@ -248,7 +253,13 @@ impl<'a> Step<'a> {
         // The search does not see these passes, and they keep their radios.
         let unexpected = Vec::from_iter(fixed.extract_if(.., |pass| !is_expected(pass)));
         let occupied = Draft::new(&unexpected, antennas.clone(), slew_ms);
-        let is_candidate = |pass: &Pass| is_changeable(pass) && !occupied.has_shared_radio(*pass);
+        // The next outage of a flapping station would cancel its new bookings again.
+        let avoids_flapping = !matches!(goal, Goal::Renewal | Goal::Deadlines(_));
+        let is_candidate = |pass: &Pass| {
+            is_changeable(pass)
+                && !occupied.has_shared_radio(*pass)
+                && !(avoids_flapping && self.history.is_flapping(pass.peer))
+        };
         let candidates = self.list_bookable_passes(starts.clone()).filter(is_candidate);
         let opportunities = candidates.merge(bookings.iter().copied()).merge(fixed.iter().copied()).dedup().collect();
         let rules = match goal {
@@ -260,20 +271,33 @@ impl<'a> Step<'a> {
     }
 
     fn create_objective(&self, schedule: &Schedule<'_>, period: &SearchPeriod, goal: Goal) -> Objective {
+        let passes = schedule.problem.passes;
         let objective = Objective {
             limits: Limits::default(),
             waits: WaitCost::new(self.create_cost_model(schedule, period, goal), schedule),
-            change_cost: 0.0,
+            change_costs: vec![0.0; passes.len()],
             crowding_cost: CROWDING_COST / self.fleet.get_satellites().len() as f64,
             max_booking_count: usize::MAX,
         };
         match goal {
             Goal::Renewal => Objective { limits: self.create_renewal_limits(&period.starts), ..objective },
-            Goal::Deadlines(max_booking_count) => Objective { change_cost: 1.0, max_booking_count, ..objective },
-            Goal::Review | Goal::Rebooking | Goal::Rebalancing => {
-                let change_cost = CHANGE_COST / if goal == Goal::Rebalancing { 8.0 } else { 1.0 };
-                Objective { limits: self.create_rebooking_limits(period.starts.end), change_cost, ..objective }
+            // Without the waits, a cost of crowding would cancel every pass that no deadline needs.
+            Goal::Deadlines(max_booking_count) => {
+                Objective { change_costs: vec![1.0; passes.len()], crowding_cost: 0.0, max_booking_count, ..objective }
             }
+            Goal::Review | Goal::Rebooking => Objective {
+                limits: self.create_rebooking_limits(period.starts.end),
+                change_costs: self.list_change_costs(passes, objective.waits.model.commands.len()),
+                ..objective
+            },
         }
+    }
+
+    fn list_change_costs(&self, passes: &[Pass], command_count: usize) -> Vec<f64> {
+        let scale = (command_count as f64 / USUAL_COMMAND_COUNT).max(1.0).sqrt();
+        let first_start = self.get_rebooking_period().start;
+        let sweep_ms = f64::from(self.ideal.proof_s) * 1000.0;
+        let count_sweeps = |pass: &Pass| pass.start.get_ms_since(first_start) as f64 / sweep_ms;
+        passes.iter().map(|pass| scale * (CHANGE_COST + CHANGE_COST_PER_SWEEP * count_sweeps(pass))).collect()
     }
 }

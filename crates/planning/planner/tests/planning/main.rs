@@ -3,6 +3,7 @@
 mod expedite;
 mod ideal_fleet;
 mod launches;
+mod limits;
 mod optimize;
 mod rebooking;
 mod second_leg;

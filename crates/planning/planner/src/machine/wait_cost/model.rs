@@ -10,6 +10,9 @@ const USUAL_PROOF_RATIO_PER_CROSSLINK_SHARE: f32 = 0.3;
 /// The same for [`IdealWaits::long_leg_sweep_count`]. Crosslinks reach a target between its ground passes.
 const LONG_LEG_SWEEP_COUNT: f32 = 1.0;
 const LONG_LEG_SWEEP_COUNT_PER_CROSSLINK_SHARE: f32 = -0.45;
+/// With many stations, a leg is long sooner: once its target has had this many ground opportunities.
+const LONG_LEG_OPPORTUNITY_COUNT: f32 = 8.0;
+const MIN_LONG_LEG_SWEEP_COUNT: f32 = 0.5;
 
 /// The waits of a schedule whose passes are evenly spaced and serve the satellites in turn.
 #[derive(Clone, Copy, Debug)]
@@ -26,16 +29,24 @@ pub(in crate::machine) struct IdealWaits {
 }
 
 impl IdealWaits {
-    pub fn new(pass_interval_ms: f64, satellite_count: usize, quorum_size: usize, crosslink_share: f64) -> Self {
+    pub fn new(
+        pass_interval_ms: f64,
+        satellite_count: usize,
+        quorum_size: usize,
+        crosslink_share: f64,
+        opportunity_interval_ms: f64,
+    ) -> Self {
         let pass_interval_s = (pass_interval_ms / 1000.0) as f32;
         let proof_s = pass_interval_s * quorum_size as f32;
+        let opportunity_sweep_count = LONG_LEG_OPPORTUNITY_COUNT * (opportunity_interval_ms / 1000.0) as f32 / proof_s;
         Self {
             pass_interval_s,
             proof_s,
             usual_proof_s: proof_s
                 * (USUAL_PROOF_RATIO + USUAL_PROOF_RATIO_PER_CROSSLINK_SHARE * crosslink_share as f32),
-            long_leg_sweep_count: LONG_LEG_SWEEP_COUNT
-                + LONG_LEG_SWEEP_COUNT_PER_CROSSLINK_SHARE * crosslink_share as f32,
+            long_leg_sweep_count: (LONG_LEG_SWEEP_COUNT
+                + LONG_LEG_SWEEP_COUNT_PER_CROSSLINK_SHARE * crosslink_share as f32)
+                .min(opportunity_sweep_count.max(MIN_LONG_LEG_SWEEP_COUNT)),
             on_board_s: proof_s + pass_interval_s * satellite_count as f32,
         }
     }
