@@ -149,6 +149,7 @@ Each area starts with its most important decision.
 - [earlier-measurements](earlier-measurements.md): Figures of earlier commits that were not repeated, most of them from many machines
 - [baseline](baseline.md): The first end-to-end version, against which later ones are measured
 - [wait-tail](wait-tail.md): Why the slowest burns are last, what each cost gains, and what keeps the p99 above its targets
+- [fewer-plan-changes](fewer-plan-changes.md): Why the planner changed its mind, why a distant change costs more, and why its changes are not held back
 - [command-load](command-load.md): What 65,000 commands a day cost, and why a simulated day stays above its target
 - [ground-latency](ground-latency.md): The roofline of latency and throughput, and what each change gained
 - [ground-bottlenecks](ground-bottlenecks.md): The roofline of seven machines, whole turns, and why cheaper signatures would not reach the target
@@ -525,6 +526,7 @@ Each area starts with its most important decision.
 - [Plan changes restated passes that nobody had edited](bug-plan-restatement.md)
 - [The runbook's upload did not restore a lost plan](bug-plan-upload-encoding.md)
 - [The planner service cancelled booked contacts, or never completed a renewal](bug-planner-cancels-aws-contacts.md)
+- [The planner flew more than 3% extra passes](bug-planner-exceeds-pass-limit.md)
 - [A planner instance that could book nothing kept the lease](bug-planner-lease.md)
 - [A running planner missed an added station's endpoint](bug-planner-misses-added-endpoint.md)
 - [A new planner key ended the plan without a warning](bug-planner-rotation-ends-plan.md)
