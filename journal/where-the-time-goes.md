@@ -111,3 +111,10 @@ instead of 120. I traced neither difference. Both say that an endorser's outage,
 **Question 2: yes.** `scenarios/wan/scenario.toml` on the same machines, at speed 60 and with 20,000 entries/s per center, has a wait of 3.11 h at p50 and 3.78 h at p99. The simulator has 3.10 and 3.76 h. No entry was rejected, and no promise broken.
 
 **Question 3** is answered in the [release check](release-check.md).
+
+## Questions after the release
+
+Both need six loaded centers beside 648 satellites, so the same seven machines answer them.
+
+1. Why did the first proof after the endorser's return take 40 minutes longer than simulated?
+2. After the changes, is the p99 of that run within 5% of the simulator's?
