@@ -40,7 +40,7 @@ struct Collection {
     /// When to send the newest request to the centers that have not answered it.
     send_time: Option<MissionTime>,
     retry_delay_ms: u64,
-    /// The ends of chains that each center has reported since the last sending. A validator reports one.
+    /// The ends of chains that each center has reported since the last sending. A validator's later one must be larger.
     chain_ends: BTreeMap<(LogId, ValidatorId), Checkpoint>,
 }
 
@@ -285,6 +285,9 @@ impl EndorsementCollector {
 
     /// Repeats the newest request with a range from the end of the chain of `sender`. Without such a range, it shows
     /// that end to the log's validators, which answer with an anchor from there, or with evidence.
+    ///
+    /// Each validator gets its own repetition, since it may have connected after another one's. A validator that lags the
+    /// final head has been sent that head, and continues from there.
     fn extend_chain(
         &mut self,
         replica: &Replica,
@@ -295,21 +298,24 @@ impl EndorsementCollector {
         let Some(collection) = self.collections.get_mut(&log) else { return };
         let Some(request) = collection.requests.back() else { return };
         let start = LogState { certificate: certificate.clone(), ..LogState::default() }.get_checkpoint(log);
+        let previous_end = collection.chain_ends.get(&sender).copied();
         if request.complete_endorsers.contains(&sender.0)
-            || collection.chain_ends.contains_key(&sender)
+            || previous_end.is_some_and(|end| end.size >= start.size)
             || start.log != log
         {
             return;
         }
-        let is_answered =
-            collection.chain_ends.iter().any(|((endorser, _), end)| (*endorser, *end) == (sender.0, start));
+        let is_known = collection.chain_ends.iter().any(|((endorser, _), end)| (*endorser, *end) == (sender.0, start));
         collection.chain_ends.insert(sender, start);
-        if is_answered {
-            return;
-        }
-        if let Some(anchor) = replica.find_pending_anchor(Some(&start), request.get_checkpoint()) {
+        let final_checkpoint = replica.get_final_state().chain.logs.get(&log).map(|state| state.get_checkpoint(log));
+        let later_start = final_checkpoint.filter(|checkpoint| checkpoint.size > start.size);
+        let anchor = replica.find_pending_anchor(Some(&later_start.unwrap_or(start)), request.get_checkpoint());
+        let is_linked = anchor.is_some() && later_start.is_none();
+        // The pending anchors bound the repetitions for one sender.
+        if let Some(anchor) = anchor.filter(|_| is_linked || previous_end.is_none()) {
             self.messages.push(create_message(sender.0.center, ToEndorser::Request(anchor)));
-        } else if let Some(certificate) = certificate {
+        }
+        if let Some(certificate) = certificate.filter(|_| !is_linked && !is_known && previous_end.is_none()) {
             let message = FromGateway::Certificate(CheckpointCertificate::Anchor(certificate));
             self.messages.push(ValidatorMessage { center: Some(log.center), message });
         }

@@ -1,9 +1,9 @@
 //! The checkpoints of one log that a validator has endorsed, each of which extends the previous one.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use orbital_merkle::CompactRange;
+use orbital_merkle::{CompactRange, NodeSource};
 use orbital_protocol::*;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Link {
@@ -41,37 +41,34 @@ impl Chain {
         Self { frontier, last_certificate: anchor.certificate.clone(), links }
     }
 
-    /// Returns the chain with the checkpoints at the ends of a peer's `ranges`, the last of which has the verified
-    /// `certificate`. It is `None` unless they continue `previous`, or else `final_state`, or lie on it.
-    pub fn merge_ranges(
+    /// Returns `previous`, or else `final_state`, with a link to each further one of `sizes` up to the verified `certificate`.
+    /// It is `None` if `subtrees` lack a hash, or if the result does not contain the certificate's checkpoint.
+    pub fn append_checkpoints(
         previous: Option<&Self>,
         final_state: &LogState,
-        ranges: &[CompactRange],
+        sizes: &BTreeSet<u64>,
+        subtrees: &impl NodeSource,
         certificate: &AnchorCertificate,
     ) -> Option<Self> {
-        let mut chain = match previous.filter(|chain| chain.get_size() > final_state.get_size()) {
-            Some(chain) => chain.clone(),
-            None => Self {
-                frontier: final_state.frontier.clone(),
-                last_certificate: certificate.clone(),
-                links: Vec::new(),
-            },
-        };
+        let mut chain = previous.cloned().unwrap_or_else(|| Self {
+            frontier: final_state.frontier.clone(),
+            last_certificate: certificate.clone(),
+            links: Vec::new(),
+        });
         let checkpoint = &certificate.statement.checkpoint;
-        for range in ranges.iter().filter(|range| range.get_end() > final_state.get_size()) {
-            if chain.links.iter().all(|link| link.range.get_end() != range.get_end()) {
-                chain.frontier.append_range(range).ok().filter(|()| range.get_end() <= checkpoint.size)?;
-                chain.links.push(Link { root: chain.frontier.compute_root().ok()?, range: range.clone() });
-                chain.last_certificate = certificate.clone();
-            }
+        let start_size = chain.get_size();
+        for &size in sizes.range(..=checkpoint.size).filter(|size| **size > start_size) {
+            let range = CompactRange::read(subtrees, chain.get_size(), size).ok()?;
+            chain.frontier.append_range(&range).ok()?;
+            chain.links.push(Link { root: chain.frontier.compute_root().ok()?, range });
+            chain.last_certificate = certificate.clone();
         }
         chain.contains_checkpoint(checkpoint).then_some(chain)
     }
 
-    /// Lists the ranges from the checkpoint with `size` to the last one. It is empty if the chain has no such checkpoint.
-    pub fn list_ranges_from(&self, size: u64) -> Vec<CompactRange> {
-        let ranges = self.links.iter().map(|link| &link.range);
-        ranges.skip_while(|range| range.get_start() != size).cloned().collect()
+    /// Lists the ranges that end above `size`.
+    pub fn list_ranges_above(&self, size: u64) -> Vec<CompactRange> {
+        self.links.iter().map(|link| &link.range).filter(|range| range.get_end() > size).cloned().collect()
     }
 
     pub fn get_size(&self) -> u64 {

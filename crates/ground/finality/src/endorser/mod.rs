@@ -3,12 +3,14 @@
 //! Any two checkpoints of a log that it endorses beyond a final head lie on one branch, and it can show the range between
 //! them. That lets the root rule on every fork while one endorsing center is honest (`docs/protocol/root-protocol.md`).
 
+mod adoption;
 mod chain;
 mod reports;
 
 pub use reports::{EndorserMessage, EndorserReport};
 
 use crate::FinalityError;
+use adoption::Adoption;
 use borsh::{BorshDeserialize, BorshSerialize};
 use chain::Chain;
 use orbital_protocol::*;
@@ -60,6 +62,7 @@ pub struct EndorsementSigner {
     is_record_changed: bool,
     /// Present from the start until enough peers have reported.
     recovery: Option<Recovery>,
+    adoptions: BTreeMap<LogId, Adoption>,
     forked_logs: BTreeSet<LogId>,
     /// The pending operations that close each log.
     closings: BTreeMap<OperationId, Vec<LogId>>,
@@ -84,6 +87,7 @@ impl EndorsementSigner {
             record,
             is_record_changed: false,
             recovery: Some(Recovery::default()),
+            adoptions: BTreeMap::new(),
             forked_logs: BTreeSet::new(),
             closings: BTreeMap::new(),
             refill_times: BTreeMap::new(),
@@ -174,7 +178,10 @@ impl EndorsementSigner {
     }
 
     fn handle_request(&mut self, now: MissionTime, gateway: NodeId, anchor: &Anchor) -> Result<(), FinalityError> {
-        let answer = self.answer_request(now, anchor)?;
+        let answer = match self.adopt_reported_checkpoints(anchor) {
+            None => self.answer_request(now, anchor)?,
+            chain_end => chain_end,
+        };
         self.effects.gateway_messages.extend(answer.map(|answer| (gateway, ToGateway::Endorser(answer))));
         Ok(())
     }

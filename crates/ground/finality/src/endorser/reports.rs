@@ -3,7 +3,7 @@
 //! Its record may be lost or an old copy. Each endorsement that it has signed has four other signers in its center, so the
 //! reports of five peers show it. The validator adopts their checkpoints, or abstains until a final head has passed them.
 
-use super::{Chain, EndorsementRecord, EndorsementSigner, get_size};
+use super::{Adoption, Chain, EndorsementRecord, EndorsementSigner, get_size};
 use crate::FinalityError;
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_merkle::CompactRange;
@@ -27,7 +27,7 @@ pub enum EndorserMessage {
 pub struct EndorserReport {
     /// The largest checkpoint of each log that the sender has, or may have, endorsed.
     pub certificates: Vec<AnchorCertificate>,
-    /// The links of the sender's chains from the requested sizes on, where it has them.
+    /// The links of the sender's chains that end above the requested sizes.
     pub ranges: BTreeMap<LogId, Vec<CompactRange>>,
 }
 
@@ -123,7 +123,7 @@ impl EndorsementSigner {
         };
         let mut spare_count = MAX_REPORTED_RANGE_COUNT;
         for (log, chain) in &record.chains {
-            let ranges = sizes.get(log).map(|size| chain.list_ranges_from(*size)).unwrap_or_default();
+            let ranges = sizes.get(log).map(|size| chain.list_ranges_above(*size)).unwrap_or_default();
             if (1..=spare_count).contains(&ranges.len()) {
                 spare_count -= ranges.len();
                 report.ranges.insert(*log, ranges);
@@ -132,25 +132,20 @@ impl EndorsementSigner {
         report
     }
 
-    /// Adopts the checkpoints of the verified `report` that the record lacks, or else stores that it lacks them.
+    /// Stores that the record lacks checkpoints of the verified `report`, and keeps their ranges for the adoption.
     fn merge_report(&mut self, report: &EndorserReport) {
         let Some(record) = &mut self.record else { return };
         for certificate in &report.certificates {
             let (log, size) = (certificate.statement.checkpoint.log, get_size(certificate));
             let Some(final_state) = self.head.state.chain.logs.get(&log) else { continue };
-            let ranges = report.ranges.get(&log).filter(|ranges| ranges.len() <= MAX_REPORTED_RANGE_COUNT);
             let chain = record.chains.get(&log);
-            let is_older = ranges.is_none() && chain.is_some_and(|chain| size <= chain.get_size());
-            if is_older || size <= final_state.get_size() || !final_state.status.is_active() {
+            if size <= chain.map_or(0, Chain::get_size).max(final_state.get_size()) || !final_state.status.is_active() {
                 continue;
             }
-            match ranges.and_then(|ranges| Chain::merge_ranges(chain, final_state, ranges, certificate)) {
-                Some(merged) => drop(record.chains.insert(log, merged)),
-                None => {
-                    tracing::warn!(%log, size, "the endorsement record lacks a peer's checkpoint; abstaining until it is final");
-                    record.reported = select_largest_certificates(record.reported.values().chain([certificate]));
-                }
-            }
+            let ranges = report.ranges.get(&log).filter(|ranges| ranges.len() <= MAX_REPORTED_RANGE_COUNT);
+            let adoption = self.adoptions.entry(log).or_insert_with(|| Adoption::new(chain.cloned()));
+            adoption.add_report(certificate, ranges.map_or(&[], Vec::as_slice));
+            record.reported = select_largest_certificates(record.reported.values().chain([certificate]));
             self.is_record_changed = true;
         }
     }

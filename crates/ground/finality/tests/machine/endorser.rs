@@ -350,3 +350,95 @@ fn limit_the_rate_and_the_length_of_a_chain() {
     harness.now = MissionTime::ZERO;
     assert!(harness.request_share(First, size, size + 1), "neither a head nor a clock step has lifted the limit");
 }
+
+/// Returns a validator that has restarted after endorsing `own_sizes`, and for each of `peer_sizes` the report of a peer
+/// that has endorsed those. A peer's first size is that of its final head.
+fn restart_with_peers(own_sizes: &[u64], peer_sizes: &[&[u64]]) -> (Harness, Vec<EndorserMessage>) {
+    let create_validator = |sizes: &[u64]| {
+        let mut harness = Harness::new();
+        if sizes[0] > 0 {
+            harness.finalize_anchor(First, sizes[0]);
+        }
+        assert!(sizes.windows(2).all(|pair| harness.request_share(First, pair[0], pair[1])));
+        harness
+    };
+    let mut harness = create_validator(own_sizes);
+    harness.signer = start_signer(&harness.fleet, &harness.head, harness.stored_record.clone());
+    let (.., request) = harness.poll_effects().peer_messages.pop().unwrap();
+    let create_report = |sizes: &&[u64]| {
+        let mut peer = create_validator(sizes);
+        peer.signer.handle_peer_message(OWN_LOG, ValidatorId(1), request.clone()).unwrap();
+        peer.poll_effects().peer_messages.pop().unwrap().2
+    };
+    (harness, peer_sizes.iter().map(create_report).collect())
+}
+
+/// Answers each `ChainEnd` as a gateway does, and returns the number of requests until a share for `size`.
+fn count_requests_until_share(harness: &mut Harness, size: u64) -> Option<usize> {
+    let mut start = size - 1;
+    for request_count in 1..=10 {
+        match harness.send_message(ToEndorser::Request(harness.create_anchor(First, start, size))).unwrap()? {
+            FromEndorser::Share { .. } => return Some(request_count),
+            FromEndorser::ChainEnd { certificate, .. } => {
+                start = certificate.map_or(0, |certificate| certificate.statement.checkpoint.size)
+            }
+        }
+    }
+    None
+}
+
+#[test]
+fn resume_after_an_outage_although_a_peer_has_continued_from_a_newer_head() {
+    for has_head in [false, true] {
+        let (mut harness, reports) = restart_with_peers(&[0, 20], &[&[33, 47]]);
+        if has_head {
+            harness.finalize_anchor(First, 33);
+        }
+        harness.deliver_report(2..=6, &reports[0]);
+        if !has_head {
+            assert!(!harness.request_share(Second, 20, 60), "endorsed a second branch before the adoption");
+            harness.finalize_anchor(First, 33);
+        }
+        assert!(harness.request_share(First, 33, 47), "has_head is {has_head}");
+    }
+}
+
+#[test]
+fn adopt_the_checkpoints_of_peers_that_have_skipped_different_anchors() {
+    const SIZES: [u64; 5] = [5, 20, 33, 47, 100];
+    let select_sizes = |mask: usize| {
+        let selected = SIZES.into_iter().enumerate().filter(|(index, _)| mask >> index & 1 == 1);
+        Vec::from_iter(std::iter::once(0).chain(selected.map(|(_, size)| size)))
+    };
+    for masks in (0..1 << 15).step_by(37).map(|bits| [0, 5, 10].map(|shift| bits >> shift & 31)) {
+        let [own_sizes, first_sizes, second_sizes] = masks.map(select_sizes);
+        let (mut harness, reports) = restart_with_peers(&own_sizes, &[&first_sizes, &second_sizes]);
+        harness.deliver_report(2..=3, &reports[0]);
+        harness.deliver_report(4..=6, &reports[1]);
+        let context = format!("own {own_sizes:?}, peers {first_sizes:?} and {second_sizes:?}");
+        assert!(count_requests_until_share(&mut harness, 200).is_some_and(|count| count <= 4), "{context}");
+
+        harness.restart_signer();
+        let reported_sizes = first_sizes.iter().chain(&second_sizes).filter(|size| Some(*size) > own_sizes.last());
+        for &size in reported_sizes.chain(&own_sizes[1..]) {
+            let links = harness.request_links(&[(First, size), (First, 200)]);
+            assert_eq!(links, [harness.create_anchor(First, size, 200)], "{context}");
+        }
+    }
+}
+
+#[test]
+fn abstain_while_peers_report_two_branches() {
+    for second_size in [25, 30, 35] {
+        let (mut harness, reports) = restart_with_peers(&[0, 5], &[&[0, 5, 30]]);
+        let Anchor { certificate, range } = harness.create_anchor(Second, 5, second_size);
+        let rival = EndorserReport { certificates: vec![certificate], ranges: [(LOG, vec![range])].into() };
+        for _ in 0..2 {
+            harness.deliver_report(2..=5, &reports[0]);
+            harness.deliver_report(6..=6, &EndorserMessage::Report(rival.clone()));
+            assert_eq!(count_requests_until_share(&mut harness, 200), None, "second_size is {second_size}");
+            assert!(!harness.request_share(Second, second_size, 200), "second_size is {second_size}");
+            harness.signer = start_signer(&harness.fleet, &harness.head, harness.stored_record.clone());
+        }
+    }
+}
