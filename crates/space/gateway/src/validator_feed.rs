@@ -63,7 +63,10 @@ impl ValidatorFeed {
         }
         let is_new = |block: &&_| self.witnessed_block.as_ref().is_none_or(|known| !Arc::ptr_eq(known, block));
         let anchors = replica.get_witnessed_block().filter(is_new).map(|block| {
-            self.witnessed_anchors.insert_block(&self.snapshot, self.witnessed_block.insert(Arc::clone(block)))
+            self.witnessed_block = Some(Arc::clone(block));
+            let ancestors = replica.list_witnessed_ancestors(block);
+            let blocks = std::iter::once(&**block).chain(&ancestors);
+            blocks.flat_map(|block| self.witnessed_anchors.insert_block(&self.snapshot, block)).collect()
         });
         let broadcasts = anchors.and_then(create_witnessed_message).into_iter().chain(self.poll_requests(now, replica));
         messages.extend(broadcasts.map(|message| ValidatorMessage { center: None, message }));

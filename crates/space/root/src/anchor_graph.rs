@@ -35,6 +35,8 @@ pub(crate) struct AnchorGraph {
     ///
     /// Anyone can merge public anchors into a new one, so a wait that belonged to an anchor could be restarted.
     wait_starts: BTreeMap<Boundary, MissionTime>,
+    /// When the first anchor that ends at each boundary arrived.
+    arrivals: BTreeMap<Boundary, MissionTime>,
 }
 
 pub(crate) fn get_boundary(checkpoint: &Checkpoint) -> Boundary {
@@ -91,6 +93,10 @@ impl AnchorGraph {
         self.wait_starts.get(&self.base).copied()
     }
 
+    pub fn get_arrival(&self, end: Boundary) -> Option<MissionTime> {
+        self.arrivals.get(&end).copied()
+    }
+
     /// Returns a resolution of the claims in `state`, if pending anchors lead from each of them to the next.
     pub fn build_resolution(&self, log: LogId, state: &LogState) -> Option<Resolution> {
         let mut start = state.get_checkpoint(log);
@@ -118,10 +124,13 @@ impl AnchorGraph {
     }
 
     pub fn insert_anchor(&mut self, now: MissionTime, pending: PendingAnchor) {
+        self.arrivals.entry(pending.get_end()).or_insert(now);
         self.anchors.insert(pending.get_key(), Arc::new(pending));
         self.update_path(now);
         if self.anchors.len() > MAX_ANCHORS_PER_LOG {
             self.evict_anchor();
+            let ends = BTreeSet::from_iter(self.anchors.keys().map(|(_, end)| *end));
+            self.arrivals.retain(|end, _| ends.contains(end));
             self.update_path(now);
         }
     }
@@ -130,6 +139,7 @@ impl AnchorGraph {
     /// have a successor, and so may be of another branch.
     pub fn prune_anchors(&mut self, final_boundary: Boundary) -> Vec<AnchorCertificate> {
         let continued = BTreeSet::from_iter(self.anchors.keys().map(|(start, _)| *start).chain([final_boundary]));
+        self.arrivals.retain(|end, _| end.0 > final_boundary.0);
         let pruned = self.anchors.extract_if(.., |(start, _), _| start.0 < final_boundary.0);
         pruned
             .filter(|((_, end), _)| !continued.contains(end))
@@ -145,7 +155,7 @@ impl AnchorGraph {
     }
 
     pub fn clamp_times(&mut self, now: MissionTime) {
-        self.wait_starts.values_mut().for_each(|start| *start = now.min(*start));
+        self.wait_starts.values_mut().chain(self.arrivals.values_mut()).for_each(|start| *start = now.min(*start));
     }
 
     /// Of several anchors with one end the shortest wins, so that peers find their own size among the boundaries.

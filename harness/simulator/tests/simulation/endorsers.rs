@@ -156,3 +156,20 @@ fn name_endorser_without_gaps_while_it_is_slower_than_the_next_anchor() {
         assert_eq!(simulation.list_absent_endorsers(CENTERS[0]), [CENTERS[2]], "step {step}");
     }
 }
+
+/// With the long interval both burns wait for one block. With the short one, one witness certificate covers both blocks.
+#[test]
+fn prove_burn_after_one_sweep_if_it_was_endorsed_before_an_outage() {
+    for block_interval_ms in [20_000, 600_000] {
+        let burn_hours = [2.9, 2.92, 2.97];
+        let kind = FaultKind::ValidatorDown { nodes: vec![CENTERS[2]], validators: list_validators(1..=7) };
+        let outage = create_fault(kind, 2.95, Some(4.0));
+        let commands = burn_hours.map(|hours| (hours, CENTERS[0], 1));
+        let scenario = Scenario { duration: convert_hours(12.0), ..create_scenario(&commands, vec![outage]) };
+        let mut options = SimulationOptions::default();
+        options.tuning.block_interval_ms = block_interval_ms;
+        let minutes = list_pass_minutes(&mut Simulation::new(&scenario, &options), &burn_hours);
+        let [one_sweep, two_sweeps] = PASS_MINUTES.map(|minute| minute + 60);
+        assert_eq!(minutes, [one_sweep, one_sweep, two_sweeps], "block_interval_ms is {block_interval_ms}");
+    }
+}

@@ -4,7 +4,7 @@
 //! a later block unless a newer anchor does, so an endorser can delay only the witnessed proof.
 
 use super::Pool;
-use crate::{Item, item::ItemKey, replica::Verdict};
+use crate::{Item, anchor_graph::get_boundary, item::ItemKey, replica::Verdict};
 use orbital_protocol::*;
 use std::sync::Arc;
 
@@ -30,6 +30,17 @@ impl Pool {
     /// Returns the pending endorsement of `log` with its arrival, unless the tip has other endorsers.
     pub fn get_current_endorsement(&self, log: LogId) -> Option<(&Arc<Endorsement>, MissionTime)> {
         self.get_endorsement(log).filter(|_| self.endorsed_logs.contains_key(&log))
+    }
+
+    /// Returns the pending endorsement of `log` if, at `time`, the next anchor has lacked one for twice as long as that
+    /// endorsement took. An endorser has then stopped. One that is always equally slow never causes it.
+    pub fn find_stalled_endorsement(&self, log: LogId, time: MissionTime) -> Option<&Arc<Endorsement>> {
+        let (endorsement, arrival) = self.get_current_endorsement(log)?;
+        let (graph, end) = (self.get_graph(log)?, get_boundary(endorsement.get_checkpoint()));
+        let next_anchor = graph.get_path().iter().find(|pending| pending.start == end)?;
+        let collection_ms = arrival.get_ms_since(graph.get_arrival(end)?);
+        let wait_ms = time.get_ms_since(graph.get_arrival(next_anchor.get_end())?);
+        (wait_ms > collection_ms.saturating_mul(2)).then_some(endorsement)
     }
 
     /// Lists the endorsements of an anchor in the tip, or of a log's last pending one.

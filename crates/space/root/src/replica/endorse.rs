@@ -1,4 +1,6 @@
-//! What a gateway needs to collect endorsements, and to hold the sequencer's leader to them.
+//! What a gateway needs to collect endorsements, to hold the sequencer's leader to them, and to prove them.
+
+mod split;
 
 use super::Replica;
 use crate::{Block, Item};
@@ -45,5 +47,34 @@ impl Replica {
         };
         let mut checkpoints = block.items.iter().filter_map(Item::as_anchor).map(Anchor::get_checkpoint);
         checkpoints.find(is_stripped).map(|checkpoint| checkpoint.log)
+    }
+
+    /// Lists the ancestors of `block` that prove more of some log than the blocks above them, since those end it at an
+    /// unendorsed anchor. The votes for `block` count for each ancestor in its view.
+    pub fn list_witnessed_ancestors(&self, block: &WitnessedBlock) -> Vec<WitnessedBlock> {
+        let Some(mut certificate) = block.head.certificate.clone() else { return Vec::new() };
+        let is_proven = |state: &RootState, log: &LogId| {
+            let log_state = state.chain.logs.get(log);
+            log_state.is_none_or(|log| log.get_witnessed_certificate(&state.registry.committee).is_some())
+        };
+        let mut logs = Vec::from_iter(block.state.chain.logs.keys().filter(|log| !is_proven(&block.state, log)));
+        let mut ancestors = Vec::new();
+        for node in self.tree.list_ancestry(&block.head.header.parent_hash) {
+            let is_same_view =
+                (node.id.committee_epoch, node.id.view) == (certificate.committee_epoch, certificate.view);
+            if logs.is_empty() || !is_same_view || certificate.descendants.len() >= MAX_CERTIFICATE_SPAN {
+                break;
+            }
+            certificate.descendants.insert(0, certificate.content_hash);
+            certificate.groups.iter_mut().for_each(|group| group.offset += 1);
+            certificate.height = node.header.height;
+            certificate.parent_hash = node.header.parent_hash;
+            certificate.content_hash = node.header.compute_content_hash();
+            if logs.extract_if(.., |log| is_proven(&node.state, log)).count() > 0 {
+                let head = CertifiedHeader { header: node.header.clone(), certificate: Some(certificate.clone()) };
+                ancestors.push(WitnessedBlock { head, state: node.state.clone() });
+            }
+        }
+        ancestors
     }
 }

@@ -97,9 +97,15 @@ impl Replica {
         if self.is_view_empty() {
             return Some(add_gather_delay(pending_since));
         }
+        if !self.list_continuation_items().is_empty() {
+            return self.get_interval_start(false);
+        }
         let compute_time = |due_time: MissionTime, has_only_endorsements| {
             let start = self.get_interval_start(has_only_endorsements);
-            due_time.max(self.compute_interval_end(self.now, start, self.get_block_interval_ms()))
+            // The blocks of late endorsements have a limit of their own, and each can save a sweep.
+            let interval_ms =
+                if has_only_endorsements { self.get_window_interval_ms() } else { self.get_block_interval_ms() };
+            due_time.max(self.compute_interval_end(self.now, start, interval_ms))
         };
         let item_time = self.list_due_times(add_gather_delay).min().map(|time| compute_time(time, false));
         let endorsement_time = self.find_endorsement_wait().map(|start| compute_time(add_gather_delay(start), true));
@@ -111,15 +117,22 @@ impl Replica {
 
     /// Lists the items of a child of the tip that is built at `now`.
     pub(super) fn list_due_items(&self, now: MissionTime) -> Vec<Item> {
+        let continuation_items = self.list_continuation_items();
+        if !continuation_items.is_empty() {
+            return continuation_items;
+        }
         let mut items = self.list_pending_items();
         let is_exempt = may_close_epoch(&items);
         let is_due = |center| self.get_release_time(now, center).is_some_and(|time| is_exempt || time <= now);
         items.retain(|item| get_paying_center(item).is_none_or(is_due));
-        items
+        self.split_anchors(now, items)
     }
 
     /// Returns whether `block` comes much sooner than an honest proposer would have built it.
     pub(super) fn is_block_early(&self, now: MissionTime, block: &Block) -> bool {
+        if self.is_continuation(block) {
+            return false;
+        }
         let is_running =
             |start, interval_ms| self.compute_interval_end(now, start, interval_ms / TOLERANCE_DIVISOR) > now;
         let is_center_early = |center| {
@@ -160,9 +173,13 @@ impl Replica {
     /// Returns when a block may next hold an anchor of `center`, or `None` while its quota is used up.
     fn get_release_time(&self, now: MissionTime, center: NodeId) -> Option<MissionTime> {
         let usage = self.tree.get_tip_usage();
-        (usage.has_room(center, self.get_tip_quota())).then(|| {
+        self.has_room_for_anchor(center).then(|| {
             self.compute_interval_end(now, usage.get_last_arrival(center), self.get_center_interval_ms(center))
         })
+    }
+
+    pub(super) fn has_room_for_anchor(&self, center: NodeId) -> bool {
+        self.tree.get_tip_usage().has_room(center, self.get_tip_quota())
     }
 
     /// An interval that has no `start`, or whose `start` the clock has stepped back over, has ended.

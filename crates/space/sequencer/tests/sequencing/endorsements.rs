@@ -28,14 +28,32 @@ fn list_records(network: &Network) -> Vec<(u64, bool)> {
 }
 
 #[test]
-fn take_every_anchor_although_only_an_earlier_one_is_endorsed() {
+fn propose_endorsed_checkpoint_and_the_anchors_after_it_without_an_interval() {
+    let [endorsed, unendorsed] = [2, 0].map(|endorsed_count| {
+        let mut network = create_network();
+        let anchors = [0; 3].map(|center_index| network.create_anchor(center_index));
+        anchors.iter().for_each(|anchor| network.submit_item(anchor));
+        anchors[..endorsed_count].iter().for_each(|anchor| submit_endorsement(&mut network, anchor));
+        network.run_for(4_000);
+        let records = list_records(&network);
+        network.run_for(60_000);
+        assert_eq!((list_records(&network), network.get_leader()), (records.clone(), (0, 1)));
+        records
+    });
+    assert_eq!(endorsed, [(2048, true), (3072, false)]);
+    assert_eq!(unendorsed, [(3072, false)]);
+}
+
+#[test]
+fn take_every_anchor_before_a_closing_although_only_an_earlier_one_is_endorsed() {
     let mut network = create_network();
-    let anchors = [0; 3].map(|center_index| network.create_anchor(center_index));
+    let anchors = [0; 2].map(|center_index| network.create_anchor(center_index));
     anchors.iter().for_each(|anchor| network.submit_item(anchor));
-    anchors[..2].iter().for_each(|anchor| submit_endorsement(&mut network, anchor));
+    submit_endorsement(&mut network, &anchors[0]);
+    let closing = network.fleet.sign_governance(0, vec![GovernanceAction::CloseEpoch { log: TestFleet::LOG }]);
+    network.submit_item(&Item::Governance(closing.into()));
     network.run_for(60_000);
-    assert_eq!(list_records(&network), [(3072, false)]);
-    assert_eq!(network.get_leader(), (0, 1));
+    assert_eq!(list_records(&network), [(2048, false)]);
 }
 
 /// No block becomes final, so the center's interval grows, and the blocks of endorsements reach their limit.
