@@ -47,7 +47,7 @@ pub struct SimulationOptions {
     /// The greatest random addition to the 1 ms that a message between validators takes, and the longest job of a validator.
     pub validator_jitter_ms: u64,
     /// Whether validators mirror another center's logs. Anchors then wait for the mirror. It costs a third more CPU
-    /// time, so only random runs turn it on (`journal/mirrored-anchors.md`).
+    /// time, so a test turns it on only if it needs them (`journal/mirrored-anchors.md`). `scenario run` turns it on.
     pub has_mirrors: bool,
     /// With `None`, validators send heartbeats only when a read needs a lease. The processes' 100 ms would dominate a run.
     pub heartbeat_interval_ms: Option<u64>,
@@ -95,7 +95,7 @@ impl SimulationOptions {
         });
     }
 
-    /// Overrides a field of [`Parameters`] or [`Tuning`], `finality`, `endorsement_threshold` or `entries_per_s`, from `KEY=VALUE`.
+    /// Overrides a field of [`Parameters`] or [`Tuning`], `finality`, `endorsement_threshold`, `entries_per_s` or `has_mirrors`, from `KEY=VALUE`.
     pub fn apply_setting(&mut self, setting: &str) -> anyhow::Result<()> {
         let (key, text) = setting.split_once('=').with_context(|| format!("setting `{setting}` is not KEY=VALUE"))?;
         let value = serde_json::from_str(text).unwrap_or_else(|_| Value::from(text));
@@ -108,12 +108,14 @@ impl SimulationOptions {
             self.add_fleet_change(move |spec| spec.endorsement_threshold = Some(threshold));
         } else if key == "entries_per_s" {
             self.entries_per_s = text.parse::<u32>().with_context(describe_error)?.into();
+        } else if key == "has_mirrors" {
+            self.has_mirrors = text.parse().with_context(describe_error)?;
         } else if let Some(tuning) = replace_field(&self.tuning, key, &value) {
             self.tuning = tuning.with_context(describe_error)?;
         } else {
             replace_field(&Parameters::default(), key, &value)
                 .with_context(|| {
-                    format!("{key} is not a protocol parameter, a tuning value, finality, endorsement_threshold or entries_per_s")
+                    format!("{key} is not a protocol parameter, a tuning value, finality, endorsement_threshold, entries_per_s or has_mirrors")
                 })?
                 .with_context(describe_error)?;
             let key = key.to_owned();
