@@ -170,7 +170,7 @@ fn list_open_commands(context: &Context, ground: &Ground, space: &Space, fallbac
         commands.push(OpenCommand {
             center: command.center,
             target: command.satellite,
-            logged_at: cancel_time.unwrap_or(command.submit_time),
+            logged_at: cancel_time.or(context.observer.get_logged_time(index)).unwrap_or(command.submit_time),
             deadline: command.execute_time.unwrap_or(context.scenario.duration),
             progress,
         });

@@ -71,6 +71,11 @@ impl Observer {
         self.commands.get(index)?.entries.first().copied()
     }
 
+    /// Returns the ledger's time of that entry.
+    pub fn get_logged_time(&self, index: usize) -> Option<MissionTime> {
+        Some(self.orders.get(&self.commands.get(index)?.id?)?.receipts.first()?.ledger_time)
+    }
+
     pub fn was_executed(&self, command: CommandId) -> bool {
         self.orders.get(&command).is_some_and(|record| !record.executions.is_empty())
     }
