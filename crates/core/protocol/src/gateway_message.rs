@@ -114,6 +114,7 @@ pub struct VoteProgress {
     pub is_final: bool,
     pub prepare_voters: Vec<NodeId>,
     pub commit_voters: Vec<NodeId>,
+    /// Those whose votes count for a block in which an anchor with the entry is endorsed.
     pub witness_voters: Vec<NodeId>,
     /// Whether satellites can cast witness votes in the gateway's view, and the entry is or can soon be endorsed.
     pub has_witness_votes: bool,

@@ -3,6 +3,7 @@
 use orbital_protocol::gateway::BlockVotes;
 use orbital_protocol::{
     BlockId, CommitteeChangeVotes, LogId, MissionTime, NodeId, Phase, ProposalStatus, RootState, VoteProgress,
+    WitnessedBlock,
 };
 use orbital_relay::Relay;
 use orbital_root::{Parent, Proposer, Replica};
@@ -81,13 +82,26 @@ pub fn read_vote_progress(relay: &Relay, now: MissionTime, log: LogId, index: u6
     let replica = relay.get_replica();
     let status = relay.get_replica().get_status();
     let holds_entry = |state: &RootState| state.chain.logs.get(&log).is_some_and(|log| index < log.get_size());
+    // A witness vote proves nothing below the first block in which an anchor with the entry is endorsed.
+    let proves_entry = |block: &Parent<'_>| {
+        let state = block.state.chain.logs.get(&log).filter(|state| index < state.get_size());
+        state.is_some_and(|state| state.get_witnessed_certificate(&block.state.registry.committee).is_some())
+    };
+    let proving_blocks = || replica.list_tip_chain().map(|(block, _)| block).filter(proves_entry).map(|block| block.id);
+    let is_witnessed = |witnessed: &WitnessedBlock| {
+        let header = &witnessed.head.header;
+        index < witnessed.get_anchored_size(log)
+            || proving_blocks().any(|block| block.view == header.view && block.height <= header.height)
+    };
     let is_final = holds_entry(replica.get_final_state())
-        || replica.get_witnessed_block().is_some_and(|block| index < block.get_anchored_size(log));
+        || replica.get_witnessed_block().is_some_and(|block| is_witnessed(block));
+    let witness_height = proving_blocks().next().filter(|_| !is_final).map(|block| block.height);
     let block = replica.list_tip_chain().find(|(block, _)| !is_final && holds_entry(block.state));
     let height = block.map(|(block, _)| block.id.height);
     let chain = &TipChain::from_replica(replica);
-    let collect_voters =
-        |phase| height.into_iter().flat_map(|height| list_voters(replica, chain, phase, height)).collect();
+    let collect_voters = |phase, height: Option<u64>| {
+        height.into_iter().flat_map(|height| list_voters(replica, chain, phase, height)).collect()
+    };
     let registry = &replica.get_final_state().registry;
     let is_cut_off = |center: &NodeId| {
         registry.parameters.has_wan
@@ -102,9 +116,9 @@ pub fn read_vote_progress(relay: &Relay, now: MissionTime, log: LogId, index: u6
         height,
         is_prepared: height.is_some_and(|height| height <= status.certified_height),
         is_final,
-        prepare_voters: collect_voters(Phase::Prepare),
-        commit_voters: collect_voters(Phase::Commit),
-        witness_voters: collect_voters(Phase::Witness),
+        prepare_voters: collect_voters(Phase::Prepare, height),
+        commit_voters: collect_voters(Phase::Commit, height),
+        witness_voters: collect_voters(Phase::Witness, witness_height),
         has_witness_votes: replica.is_view_witnessable(),
         silent_nodes: list_lagging_satellites(replica, now)
             .into_iter()

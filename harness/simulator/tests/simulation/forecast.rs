@@ -139,3 +139,24 @@ fn forecast_software_load_under_heavy_frame_loss() {
     let result = orbital_simulator::check_seed(6_200_014, orbital_protocol::FinalityMode::TwoPhase);
     assert_eq!(result.verdict, orbital_simulator::SeedVerdict::Passed);
 }
+
+/// Satellites 1 and 2 vote at minutes 5 and 10, while the burn's anchor is not endorsed.
+#[test]
+fn count_no_witness_vote_from_before_the_return_of_an_endorser() {
+    let kind = FaultKind::ValidatorDown { nodes: vec![CENTERS[2]], validators: list_validators(1..=7) };
+    let scenario = create_scenario(&[(2.0, CENTER, 4)], vec![create_fault(kind, 1.99, Some(2.235))]);
+    let mut simulation = Simulation::new(&scenario, &SimulationOptions::default());
+    let (progress, _) = forecast_at_hour(&mut simulation, &scenario, 2.249);
+    assert!(progress.has_witness_votes);
+    assert_eq!((progress.prepare_voters.len(), progress.witness_voters), (2, vec![]));
+    assert_eq!(forecast_at_hour(&mut simulation, &scenario, 2.32).0.witness_voters, [NodeId(3)]);
+}
+
+#[test]
+fn report_entry_as_final_although_the_newest_witnessed_block_is_not_endorsed() {
+    let kind = FaultKind::ValidatorDown { nodes: vec![CENTERS[2]], validators: list_validators(1..=7) };
+    let scenario = create_scenario(&[(2.0, CENTER, 4), (2.05, CENTER, 4)], vec![create_fault(kind, 2.03, None)]);
+    let mut simulation = Simulation::new(&scenario, &SimulationOptions::default());
+    assert!(!forecast_at_hour(&mut simulation, &scenario, 2.24).0.is_final);
+    assert!(forecast_at_hour(&mut simulation, &scenario, 2.32).0.is_final);
+}
