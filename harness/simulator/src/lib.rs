@@ -26,6 +26,8 @@ use orbital_scenario::{Report, Scenario};
 
 const DAY_MS: u64 = 86_400_000;
 const MAX_MEMORY_MB: f64 = 16_000.0;
+/// A log, its two full copies, and about as much as one for its control copies.
+const MIRRORED_COPY_COUNT: f64 = 4.0;
 
 /// Runs a scenario from start to end.
 pub fn run_scenario(scenario: &Scenario, options: &SimulationOptions) -> anyhow::Result<Report> {
@@ -38,7 +40,7 @@ pub fn run_scenario_by_day(
     options: &SimulationOptions,
     mut finish_day: impl FnMut(u64),
 ) -> anyhow::Result<Report> {
-    check_memory_limit(scenario)?;
+    check_memory_limit(scenario, options)?;
     let mut simulation = Simulation::new(scenario, options);
     let registry = &simulation.get_keys().genesis.registry;
     if registry.committee.has_endorsers() {
@@ -53,11 +55,12 @@ pub fn run_scenario_by_day(
 }
 
 /// Simulated disks are in memory, so each center's log counts for every day. Each satellite also has state for every other.
-fn check_memory_limit(scenario: &Scenario) -> anyhow::Result<()> {
+fn check_memory_limit(scenario: &Scenario, options: &SimulationOptions) -> anyhow::Result<()> {
     let satellite_count = f64::from(scenario.fleet.satellite_count);
     let center_count = f64::from(scenario.fleet.center_count);
     let constant_mb = satellite_count * satellite_count / 100.0;
-    let mb_per_day = center_count * (1.0 + satellite_count / 100.0);
+    let copy_count = if options.has_mirrors { MIRRORED_COPY_COUNT } else { 1.0 };
+    let mb_per_day = copy_count * center_count * (1.0 + satellite_count / 100.0);
     let max_day_count = ((MAX_MEMORY_MB - constant_mb) / mb_per_day).floor();
     anyhow::ensure!(
         scenario.duration.to_fractional_seconds() <= max_day_count * 86_400.0,

@@ -5,10 +5,14 @@ use anyhow::Context;
 use orbital_command::GateLimits;
 use orbital_protocol::{FleetSpec, Parameters};
 use orbital_root::Tuning;
+use orbital_scenario::{FaultKind, Scenario};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use std::sync::Arc;
+
+/// Without mirrors, a shorter fault of a center delays its commands by at most this time.
+const MAX_UNMIRRORED_FAULT_S: f64 = 300.0;
 
 /// What the satellites of `satellite-byzantine` and the gateways of `station-byzantine` run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,8 +50,8 @@ pub struct SimulationOptions {
     pub validator_message_loss: f64,
     /// The greatest random addition to the 1 ms that a message between validators takes, and the longest job of a validator.
     pub validator_jitter_ms: u64,
-    /// Whether validators mirror another center's logs. Anchors then wait for the mirror. It costs a third more CPU
-    /// time, so a test turns it on only if it needs them (`journal/mirrored-anchors.md`). `scenario run` turns it on.
+    /// Whether validators mirror another center's logs. Anchors then wait for the mirror. It costs up to three times the CPU
+    /// time and memory, so it is on only where a center can fail (`journal/simulated-mirrors.md`).
     pub has_mirrors: bool,
     /// With `None`, validators send heartbeats only when a read needs a lease. The processes' 100 ms would dominate a run.
     pub heartbeat_interval_ms: Option<u64>,
@@ -85,6 +89,18 @@ impl Default for SimulationOptions {
 }
 
 impl SimulationOptions {
+    /// Returns the defaults, with mirrors if a fault lets them deliver or answer for a center.
+    pub fn from_scenario(scenario: &Scenario) -> Self {
+        let has_mirrors = scenario.faults.iter().any(|fault| match fault.kind {
+            FaultKind::CenterDown { .. } | FaultKind::ValidatorDown { .. } | FaultKind::WanPartition { .. } => {
+                fault.end_s.is_none_or(|end_s| end_s - fault.start_s > MAX_UNMIRRORED_FAULT_S)
+            }
+            FaultKind::CenterFork { .. } => true,
+            _ => false,
+        });
+        Self { has_mirrors, ..Self::default() }
+    }
+
     /// Leaves the scenario's last center out of genesis. It runs from the start, and waits for governance to add it.
     pub fn exclude_last_center(&mut self) {
         let configure_fleet = Arc::clone(&self.configure_fleet);

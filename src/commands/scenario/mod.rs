@@ -125,7 +125,7 @@ fn run_scenario(arguments: &RunArguments) -> anyhow::Result<()> {
             );
             ensure!(arguments.cluster.is_none(), "--cluster needs --mode cluster");
             ensure!(!arguments.frames, "--frames needs --mode cluster");
-            let mut options = SimulationOptions { has_mirrors: true, ..SimulationOptions::default() };
+            let mut options = SimulationOptions::from_scenario(&scenario);
             for setting in &arguments.settings {
                 options.apply_setting(setting)?;
             }

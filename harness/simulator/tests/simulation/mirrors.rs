@@ -91,7 +91,8 @@ fn sign_no_second_history_after_all_validators_lose_unanchored_entries() {
 #[test]
 fn execute_a_burn_that_becomes_root_final_after_its_center_has_died() {
     let shutdown = create_fault(FaultKind::CenterDown { nodes: vec![CENTERS[0]] }, 1.05, None);
-    let mut simulation = Simulation::new(&create_scenario(&[(1.0, CENTERS[0], 1)], vec![shutdown]), &create_options());
+    let scenario = create_scenario(&[(1.0, CENTERS[0], 1)], vec![shutdown]);
+    let mut simulation = Simulation::new(&scenario, &SimulationOptions::from_scenario(&scenario));
     simulation.run_to_hour(12.0);
     let report = simulation.create_report();
     assert_eq!((list_statuses(&report), report.violations), (vec![CommandStatus::Executed], vec![]));
