@@ -95,7 +95,7 @@ impl Gate {
                 }
             }
         }
-        self.end_excluded_members(group_id, 0);
+        self.end_excluded_members(group_id);
     }
 
     /// Applies the pending selection in `bundle`, and returns its outcome. It waits until its member is ready.
@@ -130,7 +130,7 @@ impl Gate {
             }
         }
         self.set_group(group_id, GroupState { revision, choice, ..group });
-        self.end_excluded_members(group_id, revision);
+        self.end_excluded_members(group_id);
         Some(OutcomeKind::Executed)
     }
 
@@ -192,9 +192,18 @@ impl Gate {
         judged.map(|(id, _)| Tag::from_decision(*id)).collect()
     }
 
-    /// Ends the members that can no longer be chosen, and the alternatives below `selection_revision`.
-    fn end_excluded_members(&mut self, group_id: CommandId, selection_revision: u32) {
-        for (member, order) in self.list_pending_members(group_id) {
+    /// Ends the members that can no longer be chosen, and the alternatives below the last decision if that is a selection.
+    fn end_excluded_members(&mut self, group_id: CommandId) {
+        let members = self.list_pending_members(group_id);
+        // A replacement chooses itself, and so has the group's revision.
+        let is_selection = |group: &GroupState| {
+            let is_earlier = |choice| {
+                members.iter().any(|(member, order)| *member == choice && order.get_group_revision() < group.revision)
+            };
+            group.choice.is_none_or(is_earlier)
+        };
+        let selection_revision = self.get_group(group_id).filter(is_selection).map_or(0, |group| group.revision);
+        for (member, order) in members {
             let Some(group) = self.get_group(group_id).filter(|group| group.choice != Some(member)) else { continue };
             let revision = order.get_group_revision();
             let kind = match order.get_group_role() {

@@ -234,6 +234,19 @@ fn ignore_member_or_selection_whose_signer_may_not_cancel_the_original() {
 }
 
 #[test]
+fn end_alternative_that_arrives_after_a_selection() {
+    let default = create_timed_burn(1, from_hours(4), None);
+    let alternative = create_member(2, 3, &[&default], true);
+    for choice in [None, Some(&default)] {
+        let mut satellite = TestSatellite::new();
+        satellite.uplink_order(&default);
+        satellite.uplink_signed_order(&create_selection(&default, 2, choice), &BOTH_OPERATORS);
+        let command = satellite.uplink_order(&alternative);
+        assert_eq!(satellite.list_outcomes(command).pop(), Some(NotSelected));
+    }
+}
+
+#[test]
 fn keep_alternatives_while_selected_command_waits_for_its_stage() {
     let mut satellite = TestSatellite::new();
     let mut default = create_timed_burn(1, from_hours(4), None);
