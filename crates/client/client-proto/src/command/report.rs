@@ -78,6 +78,7 @@ impl Client {
             if lookup.find_order(command).is_err() {
                 lookup.add_commands(&[command]).await?;
                 let (location, order) = lookup.find_order(command)?;
+                let location = lookup.find_order_entry(command).unwrap_or(location);
                 let candidates = self.list_campaign_neighbors(location, order).await;
                 lookup.add_commands(&candidates).await?;
             }
@@ -247,6 +248,7 @@ struct Lookup<'a> {
     home_error: Option<ClientError>,
     /// The logs that have been checked for branches.
     visited_logs: BTreeSet<LogId>,
+    queried_ids: BTreeSet<CommandId>,
 }
 
 impl<'a> Lookup<'a> {
@@ -264,6 +266,7 @@ impl<'a> Lookup<'a> {
             catalog,
             home_error: None,
             visited_logs: BTreeSet::new(),
+            queried_ids: BTreeSet::new(),
         })
     }
 
@@ -294,8 +297,19 @@ impl<'a> Lookup<'a> {
         self.catalog.find_order(id).ok_or_else(|| self.explain_absence(id))
     }
 
+    /// Returns the first entry that issues `id`, unlike one with the target's copy.
+    fn find_order_entry(&self, id: CommandId) -> Option<EntryLocation> {
+        let is_order = |entry: &&LoggedEntry| entry.leaf.entry.get_order().is_some();
+        self.catalog.list_entries(&id).filter(is_order).min_by_key(|entry| entry.leaf.time).map(|entry| entry.location)
+    }
+
     /// Adds the cancellations and confirmations of `ids`, and the commands that `ids` name, and then derives all reports.
     async fn derive_reports(&mut self, ids: &[CommandId]) -> Result<(), ClientError> {
+        // The entries of another command can hold the order of one of `ids`, and only a part of its outcomes.
+        let unqueried_ids = Vec::from_iter(ids.iter().copied().filter(|id| !self.queried_ids.contains(id)));
+        if !unqueried_ids.is_empty() {
+            self.add_commands(&unqueried_ids).await?;
+        }
         let registries = self.client.fetch_registry_history(&self.client.list_centers()).await;
         let keys = FleetKeys { verifier: &self.client.get_trust().verifier, registries: &registries };
         self.catalog.update_reports(keys);
@@ -392,6 +406,7 @@ impl<'a> Lookup<'a> {
 
     /// Adds what the validators list under `ids`, which need not be those of commands.
     async fn add_entries(&mut self, ids: &[CommandId]) -> Result<(), ClientError> {
+        self.queried_ids.extend(ids);
         let client = self.client;
         let home = self.home;
         let query_center = |center: NodeId| async move {

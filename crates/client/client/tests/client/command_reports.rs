@@ -5,7 +5,7 @@ use orbital_client::{
     AwaitedEvent, Client, ClientError, CommandProgress, CommandRefusal, CommandStage, Estimate, Forecast, Refusal,
     Timeouts,
 };
-use orbital_fixtures::TestFleet;
+use orbital_fixtures::{FillerLog, TestFleet};
 use orbital_net::ledger::{ClientMessage, Request, Response, ServerMessage};
 use orbital_protocol::{codec::Statement, *};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -514,4 +514,46 @@ async fn expect_no_timely_cancellation_of_sent_burn_that_is_due_before_the_next_
             Delivery { command, event: DeliveryEvent::Uplinked { satellite: burn.satellite }, time: MissionTime(1) };
         fleet.append_entries(LOG, 0, vec![Entry::Delivery(Box::new(delivery))]);
     }
+}
+
+/// The target's acceptance holds the orders of all three commands, and other entries lie between them in the log.
+#[tokio::test]
+async fn read_outcomes_of_campaign_commands_whose_orders_a_link_has_shown() {
+    let fleet = MockFleet::start_fleet();
+    let mut orders = Vec::<CommandOrder>::new();
+    for index in 0..3 {
+        let mut order = TestFleet::create_order(NodeId(3), HOUSEKEEPING_APID, index.into());
+        let previous = orders.last().map(CommandOrder::compute_id);
+        order.extensions.campaign =
+            Some(Box::new(CampaignLink { name: "upload".into(), index, command_count: 3, previous }));
+        orders.push(order);
+    }
+    let signer = create_keys(KeyOwner::Principal(OPERATOR));
+    let commands = SignedCommand::sign_orders(&FLEET.context, &FLEET.genesis.registry, OPERATOR, &signer, &orders);
+    let mut log = FillerLog::default();
+    for (command, position) in commands.into_iter().zip(0..) {
+        let entry = Entry::Command(Box::new(command));
+        log.append_leaf(Leaf { position, ..TestFleet::create_leaf(MissionTime(1), entry.clone()) });
+        let notes = vec![Entry::OperatorAction { bytes: Vec::new() }; 3];
+        fleet.append_entries(OTHER_LOG, 0, [notes, vec![entry]].concat());
+    }
+    let receipt = FLEET.sign_receipt(Checkpoint::read(&log, OTHER_LOG, 3).unwrap(), 1..=5);
+    let create_bundle = |index| TestFleet::create_bundle(&log, index, CommandFinality::GroundFinal(receipt.clone()));
+    let copies = [0, 1, 2].map(|index| CommandCopy::from_bundle(&create_bundle(index)).unwrap());
+    let (satellite, time) = (NodeId(3), MissionTime(2));
+    let outcomes = Vec::from_iter(orders.iter().map(|order| Outcome {
+        command: order.compute_id(),
+        center: OTHER_CENTER,
+        satellite,
+        kind: OutcomeKind::Accepted,
+        time,
+    }));
+    let event = ChainEvent::Outcomes(OutcomeBatch::new(&outcomes, &copies.each_ref()).unwrap());
+    let (boot, previous) = (BootId([0; 16]), Hash::default());
+    let link = ChainLink { satellite, incarnation: 0, boot, sequence: 0, previous, final_count: 0, time, event };
+    let link = link.sign(&FLEET.context, &create_keys(KeyOwner::Satellite(satellite)));
+    fleet.append_entries(LOG, 0, vec![link.into()]);
+    orders.iter().for_each(|order| log_execution(&fleet, LOG, order.compute_id()));
+    let reports = fleet.create_client(OPERATOR).get_campaign_reports(CENTER, orders[2].compute_id()).await.unwrap();
+    assert_eq!(Vec::from_iter(reports.iter().map(|report| report.stage)), [EXECUTED; 3]);
 }
