@@ -63,13 +63,7 @@ impl Input {
         let decoders = RefCell::new(BTreeMap::new());
         let get_decoder = |config, source: SocketAddr| {
             let create_decoder = || (Rc::new(RefCell::new(FrameDecoder::new(config))), source);
-            let mut decoders = decoders.borrow_mut();
-            let (decoder, _) = decoders.entry(source.ip()).or_insert_with(create_decoder);
-            // An open connection may be a dead one that this one continues, or have another stream.
-            if Rc::strong_count(decoder) > 1 {
-                *decoder = Rc::new(RefCell::clone(decoder));
-            }
-            decoder.clone()
+            decoders.borrow_mut().entry(source.ip()).or_insert_with(create_decoder).0.clone()
         };
         match self {
             Self::Udp(input) => {
@@ -77,7 +71,9 @@ impl Input {
                     while let Some((datagram, source)) = input.receive_datagram().await {
                         let arrivals = match framing {
                             Framing::Packets(_) => split_datagram(datagram),
-                            Framing::Frames(config) => get_decoder(config, source).borrow_mut().handle_frame(datagram),
+                            Framing::Frames(config) => {
+                                get_decoder(config, source).borrow_mut().handle_datagram(datagram)
+                            }
                         };
                         for arrival in arrivals {
                             handle_arrival(arrival, source).await;
