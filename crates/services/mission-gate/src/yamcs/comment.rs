@@ -21,6 +21,12 @@ pub(super) fn find_execution_time(comment: &str) -> Result<Option<TimeArgument>,
             "its comment resembles execute_at=TIME; write that word, and no other `+DURATION` or `=TIME`".to_owned()
         );
     }
+    let next_word = comment.split_whitespace().skip_while(|word| !word.starts_with(EXECUTION_TIME_KEY)).nth(1);
+    if let Some(word) = next_word.filter(|word| word.starts_with(|character: char| character.is_ascii_digit())) {
+        return Err(format!(
+            "{word:.40?} may continue execute_at; write the time without spaces, and no number after it"
+        ));
+    }
     let attempt_count = lowercase.match_indices("execute").filter(is_attempt).count();
     match (attempt_count, comment.split_whitespace().find_map(|word| word.strip_prefix(EXECUTION_TIME_KEY))) {
         (0, _) => Ok(None),
@@ -41,13 +47,15 @@ fn has_misspelled_time(text: &str) -> bool {
     })
 }
 
-/// Returns whether the last words of `text` are within `MAX_KEY_DISTANCE` of the key in their letters, or abbreviate it.
+/// Returns whether the last words of `text` are within `MAX_KEY_DISTANCE` of the key in their letters, or are a
+/// synonym of it.
 fn ends_with_key(text: &str) -> bool {
     let mut letters = String::new();
     text.rsplit(|character: char| !character.is_alphabetic()).filter(|word| !word.is_empty()).take(3).any(|word| {
         letters.insert_str(0, &word.to_lowercase());
         compute_edit_distance(letters.as_bytes(), b"executeat") <= MAX_KEY_DISTANCE
-            || (letters.starts_with("exec") && letters.ends_with("at"))
+            || (letters.starts_with("exec") && ["at", "time", "after"].iter().any(|suffix| letters.ends_with(suffix)))
+            || letters == "runat"
     })
 }
 
@@ -108,6 +116,10 @@ mod tests {
             "execute after +12h",
             "run_at=2031-05-04T12:00:00Z",
             "execute_at=+1h at=+2h",
+            "execute_at=+1h 30min",
+            "execute_time=12h",
+            "exec_time=2031-05-04 12:00:00Z",
+            "run_at=2031-05-04T12:00:00",
         ] {
             assert!(find_execution_time(comment).is_err(), "{comment}");
         }
