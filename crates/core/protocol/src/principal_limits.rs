@@ -113,7 +113,7 @@ impl Registry {
     }
 
     /// Returns whether `principal` may be one of the two people who cancel or confirm a hazardous command.
-    pub(crate) fn permits_hazardous_orders(&self, principal: PrincipalId) -> bool {
+    pub fn permits_hazardous_orders(&self, principal: PrincipalId) -> bool {
         self.get_principal_limits(principal).is_none_or(|limits| limits.class != Some(CommandClass::Routine))
     }
 

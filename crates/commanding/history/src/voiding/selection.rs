@@ -31,7 +31,10 @@ impl StateChange<'_> {
             after.principals.get(id).is_some_and(|next| next.key == principal.key && keeps_roles(next))
                 && (limits.is_none() || limits == before.get_principal_limits(*id))
         };
+        // From format 5 on, an order with a group link is hazardous for the class limit.
+        let limits_group_links = before.get_format() < FleetFormat::V5 && after.get_format() >= FleetFormat::V5;
         !before.principals.iter().all(keeps_authority)
+            || (limits_group_links && after.principals.keys().any(|id| !after.permits_hazardous_orders(*id)))
             || after.extensions.governance.list_keys_revoked_since(before.governance_sequence).next().is_some()
             || before.hazard_table != after.hazard_table
             || before.extensions.recovery_rules != after.extensions.recovery_rules

@@ -197,3 +197,23 @@ fn plan_a_cancellation_with_authority_for_each_principal_that_may_cancel_alone()
     }
     assert_eq!(formats, [5, 5, 3, 3, 5, 5, 5, 3]);
 }
+
+#[test]
+fn need_every_log_for_format_5_only_with_a_limited_principal() {
+    let limits = PrincipalLimits { class: Some(CommandClass::Routine), ..Default::default() };
+    for is_limited in [false, true] {
+        let fleet = orbital_fixtures::TestFleet::create_stand_in(&FleetSpec {
+            format: FleetFormat::V4,
+            ..FleetSpec::new(7, 2)
+        });
+        let mut ledger = Ledger::new();
+        (ledger.head, ledger.fleet) = (fleet.genesis.create_snapshot(), fleet);
+        if is_limited {
+            ledger.apply_governance(GovernanceAction::SetPrincipalLimits { id: APPROVER, limits: limits.clone() });
+        }
+        let before = ledger.head.state.clone();
+        ledger.apply_governance(GovernanceAction::EnableFormat { format: FleetFormat::V5 });
+        let change = StateChange { context: &ledger.fleet.context, before: &before, after: &ledger.head.state };
+        assert_eq!(change.may_invalidate_commands(), is_limited);
+    }
+}
