@@ -9,7 +9,7 @@ const EXPIRY_DELAY_MS: u64 = 600_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Progress {
-    /// It can still start.
+    /// It can still start, or a member of its group that only an unread center has.
     Open,
     /// It is not expected to start any more, and a later read may show how it has ended.
     Unknown,
@@ -41,6 +41,7 @@ impl Progress {
         match report.get_terminal_outcome() {
             Some(kind) if kind.is_success() => Self::Succeeded,
             Some(OutcomeKind::PredecessorFailed) => Self::Blocked,
+            Some(OutcomeKind::Replaced) if started_member.is_none() && has_unread_decision(report) => Self::Open,
             _ if (is_stopped && !is_just_expired) || started_member.is_some() => Self::Unsuccessful,
             Some(_) => Self::Ended,
             None if is_obsolete || (now > order.not_after && report.was_approved()) => Self::Ended,
@@ -48,6 +49,14 @@ impl Progress {
             None => Self::Open,
         }
     }
+}
+
+/// Returns whether a center is unread, and `report` lacks an effective decision or the member that this has chosen.
+fn has_unread_decision(report: &CommandReport) -> bool {
+    let decision = report.group.as_ref().and_then(|group| group.find_last_decision());
+    let is_read = |id| report.list_other_members().any(|member| member.get_id() == id);
+    !report.unread_centers.is_empty()
+        && decision.is_none_or(|decision| decision.get_chosen_member().is_some_and(|id| !is_read(id)))
 }
 
 #[derive(Clone, Debug)]
@@ -58,14 +67,12 @@ pub(crate) struct CommandView {
     pub is_signed: bool,
     /// Whether its target has ended it for a cause of its own, or has lost its disk since.
     pub is_void: bool,
-    /// Whether operators have signed a replacement of it or an alternative to it.
+    /// See [`CommandReport::has_approved_rival`].
     pub has_other_member: bool,
     /// The other members of its group that may yet succeed.
     pub open_members: Vec<CommandOrder>,
     /// The one of those that the last decision lets run, if it can still start.
     pub chosen_member: Option<CommandId>,
-    /// See [`CommandReport::get_repetition_center`].
-    pub repetition_center: NodeId,
     pub unread_centers: Vec<NodeId>,
     pub location: EntryLocation,
     pub leaf_hash: Hash,
@@ -91,10 +98,9 @@ impl CommandView {
             is_signed: !report.signers.is_empty(),
             is_void: report.get_terminal_outcome().is_some_and(is_own_outcome)
                 || report.is_for_earlier_incarnation(state),
-            has_other_member: report.list_other_members().next().is_some(),
+            has_other_member: report.has_approved_rival(),
             open_members: open_members.map(|member| member.get_order().clone()).collect(),
             chosen_member: chosen_member.filter(|id| *id != report.id && find_progress(*id) == Progress::Open),
-            repetition_center: report.get_repetition_center(&state.registry),
             unread_centers: report.unread_centers.clone(),
             location: report.location,
             leaf_hash: report.leaf_hash,
@@ -135,6 +141,11 @@ mod tests {
                 (report.stage, report.is_terminal) = (CommandStage::Reported(kind), true);
                 assert_eq!(Progress::from_report(&report, state, order.not_before), expected, "{kind:?}");
             }
+        }
+        report.stage = CommandStage::Reported(Replaced);
+        for (unread_centers, expected) in [(vec![], Progress::Unsuccessful), (vec![NodeId(1002)], Progress::Open)] {
+            report.set_unread_centers(&unread_centers);
+            assert_eq!(Progress::from_report(&report, state, order.not_before), expected);
         }
     }
 }

@@ -36,6 +36,9 @@ pub(crate) trait PortLedger {
     /// Returns a result for each of `ids`. A center counts as read for all of them or for none.
     async fn read_commands(&self, center: NodeId, ids: &[CommandId]) -> anyhow::Result<Vec<CommandLookup>>;
 
+    /// See [`Client::find_repetition_centers`].
+    async fn find_repetition_centers(&self, center: NodeId, ids: &[CommandId]) -> anyhow::Result<Vec<Option<NodeId>>>;
+
     /// Returns the location and the leaf hash of each entry. `orders` must not be empty.
     async fn log_orders(
         &self,
@@ -97,6 +100,10 @@ impl PortLedger for ClientLedger<'_> {
             Err(error) => Err(error.into()),
         };
         results.into_iter().map(create_lookup).collect()
+    }
+
+    async fn find_repetition_centers(&self, center: NodeId, ids: &[CommandId]) -> anyhow::Result<Vec<Option<NodeId>>> {
+        Ok(self.client.find_repetition_centers(center, ids, self.sign_hazardous_commands).await?)
     }
 
     async fn log_orders(

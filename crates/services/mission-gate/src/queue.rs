@@ -104,7 +104,11 @@ impl QueuedCommand {
     pub fn select_predecessor<'a>(&self, mut earlier: impl Iterator<Item = &'a Self>) -> Option<CommandId> {
         let CommandOrder { incarnation, not_before, ref extensions, .. } = self.order;
         let created_at = extensions.issued_at.unwrap_or(not_before);
-        let can_run = |other: &&Self| other.order.not_after >= created_at && other.order.incarnation >= incarnation;
+        // An expired burn may have a later replacement, which takes its position in the port.
+        let can_run = |other: &&Self| {
+            (other.order.not_after >= created_at || !other.order.is_routine_only())
+                && other.order.incarnation >= incarnation
+        };
         Some(earlier.find(can_run)?.order.compute_id())
     }
 

@@ -306,6 +306,9 @@ impl CommandReport {
             return Err(CommandRefusal::AlreadyApproved { command, stage });
         }
         check_not_cancelled(self)?;
+        if let Some(repetition) = self.repeated_as {
+            return Err(CommandRefusal::Repeated { command, repetition });
+        }
         check_not_finished(self)?;
         if let Some((command, kind)) = self.outcome_log.finished_target {
             return Err(CommandRefusal::Finished { command, kind });

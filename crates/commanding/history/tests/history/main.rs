@@ -8,6 +8,7 @@ mod ledger;
 mod mutations;
 mod outcomes;
 mod proofs;
+mod repetitions;
 mod reports;
 mod rollouts;
 mod rules;

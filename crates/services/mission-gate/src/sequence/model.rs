@@ -18,7 +18,7 @@ const LONG_WINDOW_MS: u64 = 100_000_000;
 struct ModelCommand {
     order: CommandOrder,
     packet_index: usize,
-    /// The center of its first copy, which decides on its repetition.
+    /// The center of its packet's first copy, which decides on its repetition.
     center: NodeId,
     copy_centers: BTreeSet<NodeId>,
     is_signed: bool,
@@ -56,6 +56,18 @@ fn get_packet_index(order: &CommandOrder) -> usize {
     bytes[0].into()
 }
 
+fn create_command(order: CommandOrder) -> QueuedCommand {
+    QueuedCommand {
+        order,
+        source: ([127, 0, 0, 1], 1).into(),
+        log: LogId { center: CENTERS[0], epoch: UNSUBMITTED_EPOCH },
+        is_classified: true,
+        sequence: Some(SequenceMember { port: PORT.into(), replaces: None }),
+        yamcs_key: None,
+        role: OpenRole::Packet,
+    }
+}
+
 impl World {
     fn get_time(&self) -> MissionTime {
         MissionTime(self.start.elapsed().as_millis() as u64)
@@ -79,10 +91,11 @@ impl World {
     }
 
     fn log_order(&mut self, center: NodeId, order: &CommandOrder, is_signed: bool) -> &mut ModelCommand {
+        let first_center = order.get_repeated_id().map_or(center, |id| self.commands[&id].center);
         let command = self.commands.entry(order.compute_id()).or_insert(ModelCommand {
             order: order.clone(),
             packet_index: get_packet_index(order),
-            center,
+            center: first_center,
             copy_centers: BTreeSet::new(),
             is_signed,
             is_approved: false,
@@ -144,7 +157,6 @@ impl World {
             has_other_member: rival.is_some(),
             open_members: Vec::from_iter(open_rival.map(|rival| self.commands[&rival].order.clone())),
             chosen_member: open_rival.filter(is_chosen),
-            repetition_center: command.center,
             unread_centers: Vec::from_iter(self.unread_center),
             location: EntryLocation { log: LogId { center: command.center, epoch: 0 }, index: 0 },
             leaf_hash: Hash::default(),
@@ -223,8 +235,10 @@ impl World {
         let command = &self.commands[&id];
         let index = command.packet_index;
         let is_replaceable = self.packets[index].is_hazardous && command.outcome.is_none() && !command.is_cancelled;
-        if is_replaceable && command.is_approved && self.find_rival(id).is_none() {
-            let mut order = CommandOrder { nonce: self.random.random(), ..command.order.clone() };
+        let is_open = command.is_approved && self.get_time() <= command.order.not_after;
+        if is_replaceable && is_open && self.find_rival(id).is_none() {
+            let not_after = self.get_time().add_ms(LONG_WINDOW_MS);
+            let mut order = CommandOrder { nonce: self.random.random(), not_after, ..command.order.clone() };
             order.extensions.reason = None;
             let center = self.select_center();
             let replacement = self.log_order(center, &order, true);
@@ -246,16 +260,7 @@ impl World {
         order.extensions.issued_at = Some(now);
         order.set_routine_only(!is_hazardous, FleetFormat::NEWEST);
         self.packets.push(ModelPacket { is_hazardous, may_be_omitted: is_short, is_cancelled: false });
-        let command = QueuedCommand {
-            order,
-            source: ([127, 0, 0, 1], 1).into(),
-            log: LogId { center: CENTERS[0], epoch: UNSUBMITTED_EPOCH },
-            is_classified: true,
-            sequence: Some(SequenceMember { port: PORT.into(), replaces: None }),
-            yamcs_key: None,
-            role: OpenRole::Packet,
-        };
-        queue.update_state(|update| update.push_command(command));
+        queue.update_state(|update| update.push_command(create_command(order)));
     }
 
     /// Does what the issuer does with the oldest queued command.
@@ -345,6 +350,14 @@ impl PortLedger for ModelLedger {
         self.call_center(center, |world| ids.iter().map(|id| world.look_up_command(*id)).collect()).await
     }
 
+    async fn find_repetition_centers(&self, center: NodeId, ids: &[CommandId]) -> anyhow::Result<Vec<Option<NodeId>>> {
+        let find_centers = |world: &mut World| {
+            let centers = ids.iter().map(|id| world.commands[id].center);
+            centers.map(|center| Some(center).filter(|_| Some(center) != world.unread_center)).collect()
+        };
+        self.call_center(center, find_centers).await
+    }
+
     async fn log_orders(
         &self,
         center: NodeId,
@@ -425,4 +438,17 @@ async fn run_each_uncancelled_packet_once_and_in_order() {
         repetition_count += run_seed(seed).await as u64;
     }
     assert!(repetition_count > seed_count, "only {repetition_count} repetitions");
+}
+
+#[test]
+fn follow_expired_burn_that_is_still_in_the_port() {
+    for (is_hazardous, is_followed) in [(true, true), (false, false)] {
+        let [earlier, later] = [0, 2 * SHORT_WINDOW_MS].map(|time_ms| {
+            let (not_before, not_after) = (MissionTime(time_ms), MissionTime(time_ms + SHORT_WINDOW_MS));
+            let mut order = CommandOrder { not_before, not_after, ..TestFleet::create_order(NodeId(1), BURN_APID, 0) };
+            order.set_routine_only(!is_hazardous, FleetFormat::NEWEST);
+            create_command(order)
+        });
+        assert_eq!(later.select_predecessor([&earlier].into_iter()).is_some(), is_followed);
+    }
 }

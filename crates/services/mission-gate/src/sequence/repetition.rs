@@ -5,7 +5,7 @@
 
 use super::{LOOKUP_COMMAND_COUNT, OpenCommand, SequenceFollower};
 use crate::command_finality::LoggedCommand;
-use crate::command_view::{CommandView, Progress};
+use crate::command_view::Progress;
 use crate::open_commands::OpenRole;
 use crate::port_ledger::{CommandLookup, PortLedger};
 use crate::queue::QueuedCommand;
@@ -87,11 +87,14 @@ impl<L: PortLedger> SequenceFollower<'_, L> {
         let list_ids = |(_, command): &OpenCommand| {
             [command.get_repeated_id().expect("an unchecked command is a repetition"), command.order.compute_id()]
         };
+        let original_ids = Vec::from_iter(commands.iter().map(|open| list_ids(open)[0]));
+        let deciding_centers = self.ledger.find_repetition_centers(center, &original_ids).await?;
         let lookups = self.ledger.read_commands(center, &Vec::from_iter(commands.iter().flat_map(list_ids))).await?;
         let mut batches = Vec::<(Action, Vec<_>)>::new();
         let mut waiting_count = commands.len();
-        for (open, pair) in commands.iter().zip(lookups.chunks(2)) {
-            if let Some((action, obstacle)) = self.select_action(&open.1, &pair[0], &pair[1], needs_all_centers) {
+        for ((open, pair), deciding_center) in commands.iter().zip(lookups.chunks(2)).zip(deciding_centers) {
+            let action = self.select_action(&open.1, &pair[0], &pair[1], deciding_center, needs_all_centers);
+            if let Some((action, obstacle)) = action {
                 let item = (open, pair[1].get_view(), obstacle);
                 match batches.last_mut() {
                     Some((last_action, batch)) if *last_action == action => batch.push(item),
@@ -137,6 +140,7 @@ impl<L: PortLedger> SequenceFollower<'_, L> {
         command: &QueuedCommand,
         original: &CommandLookup,
         repetition: &CommandLookup,
+        deciding_center: Option<NodeId>,
         needs_all_centers: bool,
     ) -> Option<(Action, Option<Obstacle>)> {
         let view = repetition.get_view();
@@ -153,15 +157,15 @@ impl<L: PortLedger> SequenceFollower<'_, L> {
             (None, Err(error)) => return Some((Action::Cancel, Some(Obstacle::Invalid(error)))),
             (None, Ok((_, needs_signature))) => needs_signature,
         };
-        let CommandView { repetition_center: center, unread_centers, .. } = original.get_view()?;
-        if unread_centers.contains(center) || (needs_all_centers && !unread_centers.is_empty()) {
+        let (center, unread_centers) = (deciding_center?, &original.get_view()?.unread_centers);
+        if unread_centers.contains(&center) || (needs_all_centers && !unread_centers.is_empty()) {
             return None;
         }
         // A hazardous order that has lost its entry is never logged again.
         let is_logged = view.is_some_and(|view| view.progress == Progress::Open && !view.has_other_member);
         let action = match needs_signature && (is_logged || command.order.is_routine_only()) {
-            _ if command.log.center != *center => Action::Announce(*center),
-            true => Action::Sign(*center),
+            _ if command.log.center != center => Action::Announce(center),
+            true => Action::Sign(center),
             false => Action::Release,
         };
         Some((action, None))

@@ -1,8 +1,9 @@
 //! Cancels a mission gate's packet under each identifier that the gate gives it.
 //!
 //! The gate logs a repetition unsigned, and signs it only if it then finds no cancellation. A client logs its cancellation, and
-//! then looks for a repetition. Both do so at [`CommandReport::get_repetition_center`], so one of the two sees the other.
+//! then looks for a repetition. Both do so at [`Client::find_repetition_centers`], so one of the two sees the other.
 
+use super::Lookup;
 use crate::{Acknowledgement, Client, ClientError, CommandRefusal, CommandReport, Submitter};
 use orbital_history::GroupOrder;
 use orbital_protocol::*;
@@ -18,6 +19,26 @@ impl Client {
             report = self.get_command_report(center, id).await?;
         }
         Ok(report)
+    }
+
+    /// Returns [`orbital_history::CommandCatalog::find_repetition_center`] for each of `ids`.
+    pub async fn find_repetition_centers(
+        &self,
+        center: NodeId,
+        ids: &[CommandId],
+        is_signed_by_gate: bool,
+    ) -> Result<Vec<Option<NodeId>>, ClientError> {
+        let mut lookup = Lookup::new(self, center)?;
+        let mut first_ids = ids.to_vec();
+        while !first_ids.is_empty() {
+            lookup.add_commands(&first_ids).await?;
+            first_ids = ids.iter().map(|id| lookup.catalog.find_first_identifier(*id)).collect();
+            first_ids.retain(|id| !lookup.queried_ids.contains(id));
+        }
+        let registry = &self.get_session().get_head().state.registry;
+        let is_complete = lookup.list_unread_centers().is_empty();
+        let find_center = |id| lookup.catalog.find_repetition_center(id, registry, is_complete, is_signed_by_gate);
+        Ok(ids.iter().copied().map(find_center).collect())
     }
 
     /// Makes the gate's check before the first signature on a repetition, which its operator may give before the gate has. Also
@@ -37,8 +58,10 @@ impl Client {
         let Some(id) = report.command.order.get_repeated_id().filter(|_| report.signers.is_empty()) else {
             return Ok(());
         };
-        let registry = &self.get_session().get_head().state.registry;
-        let deciding_center = self.get_command_report(center, id).await?.get_repetition_center(registry);
+        let Some(deciding_center) = self.find_repetition_centers(center, &[id], false).await?[0] else {
+            let center = report.unread_centers.first().copied().unwrap_or(center);
+            return Err(CommandRefusal::RepetitionUnchecked { command: report.id, center }.into());
+        };
         let listing =
             self.limit_optional_read(deciding_center, self.find_command_entries(deciding_center, report.id)).await;
         let is_announced = listing.is_ok_and(|listing| {
@@ -73,9 +96,13 @@ impl Submitter {
             else {
                 return Ok((cancellation, receipt));
             };
-            let center = report.get_repetition_center(&client.get_session().get_head().state.registry);
-            let is_copied = center == self.get_center()
-                || (!report.unread_centers.contains(&center) && self.copy_order(cancellation, center).await.is_ok());
+            let centers = client.find_repetition_centers(self.get_center(), &[report.id], false).await;
+            let deciding_center = centers.ok().and_then(|centers| centers[0]);
+            let center = deciding_center.or(report.unread_centers.first().copied()).unwrap_or(self.get_center());
+            let is_copied = deciding_center.is_some()
+                && (center == self.get_center()
+                    || (!report.unread_centers.contains(&center)
+                        && self.copy_order(cancellation, center).await.is_ok()));
             let refusal = CommandRefusal::RepetitionUnknown { command: report.id, center };
             report = client.get_command_report(self.get_center(), report.id).await.map_err(|_| refusal.clone())?;
             if report.repeated_as.is_some() {
