@@ -122,3 +122,20 @@ fn name_burn_in_export_before_its_outcome_is_downlinked() {
     let error = get_error(cluster.run_client("export claim --satellite 3"));
     assert!(error.contains(&burn) && !cluster.directory.path().join("claim").exists(), "{error}");
 }
+
+#[test]
+fn export_no_history_without_an_end_while_a_log_is_unread() {
+    let cluster = TestCluster { directory: tempfile::tempdir().unwrap() };
+    let format_contacts =
+        |number| format!("a contact +0 +900000 1001 {number} 2000\na contact +0 +900000 {number} 1001 2000\n");
+    cluster.write_file("plan.ionrc", String::from_iter((1..=4).map(format_contacts)));
+    get_stdout(
+        cluster.run_orbital("cluster init --satellite-count 4 --center-count 2 --plan plan.ionrc --speed 60 --no-wan"),
+    );
+    get_stdout(cluster.run_orbital("cluster up --only validator-1001,gateway,satellite,emulator"));
+    get_stdout(cluster.run_client("command issue --satellite 3 --apid 16 --data 01 --wait"));
+    wait_until(|| {
+        get_error(cluster.run_orbital("export claim --satellite 3 --timeout 5s")).contains("may have a later run")
+    });
+    assert!(!cluster.directory.path().join("claim").exists());
+}

@@ -11,11 +11,12 @@ use std::time::Duration;
 const MAX_NAMED_COMMAND_COUNT: usize = 10;
 
 pub struct LaterRuns {
+    /// Also set if a log is unread.
     pub has_hazardous_command: bool,
     pub description: String,
 }
 
-/// Returns `None` if `query` has an explicit end, or no log that answers has a command that ran or may have run after
+/// Returns `None` if `query` has an explicit end, or no log has a command that ran or may have run after
 /// the period of `summary`.
 pub async fn find_later_runs(
     session: &ClientSession,
@@ -30,10 +31,19 @@ pub async fn find_later_runs(
         let unread_logs = follower.read_logs(Duration::MAX).await;
         let mut reports = follower.list_reports(None, &unread_logs).await;
         reports.retain(|report| report.command.order.satellite == summary.satellite);
-        reports
+        (reports, unread_logs.into_iter().find(|unread| !unread.is_remainder_read))
     };
-    let (mut reports, mut open_reports) =
+    let ((mut reports, first_unread), (mut open_reports, second_unread)) =
         futures::join!(list_reports(CommandScope::Since(summary.to)), list_reports(CommandScope::OpenAt(summary.to)));
+    if let Some(unread) = first_unread.or(second_unread) {
+        let description = format!(
+            "the root-final history ends at {}, and {} may have a later run of satellite {}; repeat this once that log can be read",
+            session.utc.format_time(summary.to),
+            unread.log,
+            summary.satellite
+        );
+        return Ok(Some(LaterRuns { has_hazardous_command: true, description }));
+    }
     let adjacent_ids = summary.adjacent_runs.iter().map(|run| run.id);
     let named_ids = BTreeSet::from_iter(summary.commands.iter().map(|command| command.id).chain(adjacent_ids));
     reports.retain(|report| {
