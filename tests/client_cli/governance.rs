@@ -342,3 +342,18 @@ fn find_the_pending_operations_that_a_full_gateway_does_not_hold() {
     wait_for_refusal("116.json", "pending governance keys");
     wait_for_refusal("early.json", "could void later drafts");
 }
+
+#[test]
+fn refuse_governance_keys_beside_the_backlog_of_another_center() {
+    let cluster = TestCluster::create_with_passes(2);
+    get_stdout(cluster.run_orbital("cluster up --only validator,gateway"));
+    fill_gateway(&cluster);
+    get_stdout(cluster.run_client("governance submit 116.json"));
+    wait_for_pending_count(&cluster, 17);
+    get_stdout(cluster.run_orbital("key generate new.key"));
+    cluster.draft_and_sign("keys.json", &["set-governance-keys --threshold 1 new.key.pub"]);
+    // On a slow machine, a log counts as unread.
+    let is_refused =
+        || get_error(cluster.run_client("governance submit keys.json --center 1002")).contains("--center 1001");
+    assert!(wait_until(TIMEOUT, is_refused));
+}

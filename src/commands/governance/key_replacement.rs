@@ -90,8 +90,9 @@ pub fn check_pending_operations(
                 signed.operation.compute_id().hash
             );
             // Proposers take the replacement after the operations that reach them with it.
-            let has_same_route =
-                head.parameters.has_wan || operations.get(&center).is_some_and(|own| own.contains(signed));
+            // Gateways share only those that they hold, and the others return from their own center.
+            let is_shared = head.parameters.has_wan && (!exceeds_pool || accepted_losses.void_operations);
+            let has_same_route = is_shared || operations.get(&center).is_some_and(|own| own.contains(signed));
             let is_revocation_only = signed
                 .operation
                 .actions
