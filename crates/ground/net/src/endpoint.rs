@@ -200,7 +200,7 @@ impl Endpoint {
         HandlerFuture: Future<Output = ()> + Send + 'static,
     {
         let server = Arc::new((self, authorize_peer, handle_connection));
-        let mut handshakes = PendingHandshakes::default();
+        let mut handshakes = PendingHandshakes::new(raise_connection_limit(usize::MAX));
         let mut tasks = JoinSet::new();
         loop {
             while tasks.try_join_next().is_some() {}
