@@ -190,6 +190,7 @@ Each area starts with its most important decision.
 ### Delivery and execution of commands
 
 - [Accepted commands made a satellite refuse all others](bug-accepted-commands-fill-store.md)
+- [An alternative that arrived after a selection never ended](bug-alternative-outlives-selection.md)
 - [Overlapping burns were approved without consent](bug-approval-skips-conflict-check.md)
 - [A validator sent one operator's burns out of ledger order](bug-approvers-reorder-burns.md)
 - [A backlog that was due within 12 hours preceded an urgent command](bug-backlog-precedes-urgent-command.md)
@@ -234,11 +235,13 @@ Each area starts with its most important decision.
 - [A paused gateway sent a cancelled burn again](bug-gateway-pause-detection-removed.md)
 - [A burn and its replacement both ran after two starts from an old disk](bug-group-runs-twice-after-old-disks.md)
 - [Cancelled campaigns filled the gate of an earlier image](bug-held-cancellations-fill-earlier-gate.md)
+- [Idle connections ended validators with a low limit of open files](bug-idle-connections-exhaust-descriptors.md)
 - [An acknowledged image was lost with one gateway's disk](bug-image-has-one-copy.md)
 - [Timed software loads were missed while they read as on time](bug-image-order-ignores-passes.md)
 - [The order of images made timed software loads miss](bug-image-order-starves-timed-load.md)
 - [A burn on board whose entry was lost had no conflicts, and was voided in silence](bug-index-omits-copies.md)
 - [A campaign's step 100 days after its predecessor never ran](bug-late-campaign-step.md)
+- [`issue` accepted commands that a later schedule kept off the gate](bug-later-schedule-fills-gate.md)
 - [Principals that were limited to routine commands ended a burn](bug-limited-principals-end-burn.md)
 - [A list read as complete without the orphaned entries of a slow holder](bug-list-omits-entries-of-slow-holder.md)
 - [A burn waited for a predecessor whose record was lost](bug-lost-predecessor.md)
@@ -260,6 +263,7 @@ Each area starts with its most important decision.
 - [After a satellite's key rotation, a validator's restart reopened executed commands](bug-rekey-reopens-commands.md)
 - [A second `campaign cancel` logged nothing, and the burn ran](bug-repeated-campaign-cancellation.md)
 - [A restart during a rejoin, or a second rejoin, voided a confirmed burn](bug-repeated-rejoin-voids-confirmed-burn.md)
+- [A cancelled packet ran, because its deciding center depended on the reader](bug-repetition-center-depends-on-reader.md)
 - [An unapproved burn could be approved after its replacement had run](bug-replaced-burn-asks-for-approval.md)
 - [Replaced validators that still ran repeated executed commands](bug-replaced-validators-repeat-commands.md)
 - [A replacement dropped the predecessor or the stage of its burn](bug-replacement-drops-predecessor.md)
@@ -300,6 +304,7 @@ Each area starts with its most important decision.
 - [A burn that had run read "It needs an approval"](bug-approval-at-unread-center.md)
 - [The successor of a cancelled command read as waiting](bug-blocked-successor-reads-waiting.md)
 - [The HTTP API denied a successor's run for up to a minute](bug-cached-evidence-denies-run.md)
+- [`campaign status` omitted logged outcomes for good](bug-campaign-status-skips-outcomes.md)
 - [`cancel --wait` printed `not-cancelled` for a cancelled burn](bug-cancel-wait-denies-cancellation.md)
 - [A cancelled pass hid the run of a burn](bug-cancelled-pass-hides-run.md)
 - [The command line misstated a confirmation and an unsigned packet](bug-command-line-misstates-requests.md)
@@ -447,6 +452,7 @@ Each area starts with its most important decision.
 - [A clock before the mission's start muted a satellite](bug-clock-before-mission.md)
 - [`close-epoch` of a dead center reported its log as unread](bug-close-epoch-leaves-dead-center-unread.md)
 - [Concurrent drafts lost an action](bug-concurrent-drafts.md)
+- [`enable-format` voided a replacement in an unread log](bug-enable-format-ignores-unread-log.md)
 - [An extended draft could restore a revoked key](bug-extended-draft-restores-key.md)
 - [A candidate whose clock was over 2 hours ahead was never admitted](bug-fast-candidate.md)
 - [Satellites that started directly on data of 10e8ad4 all rejoined](bug-fast-lock-at-start.md)
@@ -460,6 +466,7 @@ Each area starts with its most important decision.
 - [`host install` skipped a satellite's data](bug-install-skips-mount-point.md)
 - [`--keep-commands` voided burns](bug-kept-commands-voided.md)
 - [New governance keys dropped a pending revocation](bug-key-replacement-drops-revocation.md)
+- [New governance keys voided another center's backlog](bug-keys-overtake-other-backlog.md)
 - [An operation that exceeded a pass halted the root and all commands](bug-message-exceeds-pass.md)
 - [Mirrors kept a dead center's pending operations to themselves](bug-mirror-withholds-pending-operations.md)
 - [Without a WAN, a replacement of the governance keys lost revocations](bug-new-governance-keys-lose-operations.md)
@@ -566,6 +573,7 @@ Each area starts with its most important decision.
 - [A durable submitter logged an entry twice in one log](bug-digest-twice-in-one-log.md)
 - [The test of offered uplinks depended on a random search](bug-dry-run-test-depends-on-search.md)
 - [A stalled command made earlier clients report a station as unreachable](bug-earlier-client-loses-link-report.md)
+- [An export without `--to` omitted a burn of a stopped center](bug-export-ignores-unread-log.md)
 - [An export after a burn was complete, without a warning, until the next downlink](bug-export-omits-burn-before-downlink.md)
 - [A filtered subscription never passed a long run without a match](bug-filtered-subscription-stalls.md)
 - [`find_packet` reported an acknowledged packet as absent](bug-find-packet-reports-lost-packet-as-absent.md)
@@ -592,6 +600,7 @@ Each area starts with its most important decision.
 - [An outbox refused a large batch for ever](bug-outbox-large-batch.md)
 - [An outbox released an entry on the leaf of another process](bug-outbox-shared-key.md)
 - [A packet overtook its port's burn, or the port halted](bug-port-loses-order.md)
+- [A mission gate's port misjudged three states of a replacement](bug-port-misjudges-replacement.md)
 - [Python issued a burn that had no time to start](bug-python-draft-leaves-no-tolerance.md)
 - [Python issued orders that could never start](bug-python-issues-ended-order.md)
 - [Python could neither read nor cancel a command of a losing branch](bug-python-misses-orphaned-command.md)

@@ -129,7 +129,7 @@ pub enum ExceededLimit {
     /// It has the planned uplinks between which the order is due.
     #[error(
         "satellite {satellite} cannot store all commands of its operator that are due between the uplinks at {gap_start} and \
-         {gap_end}; spread them out, extend their tolerance, or book a pass"
+         {gap_end}, beside its later ones; spread them out, extend their tolerance, cancel later ones, or book a pass"
     )]
     Satellite { satellite: NodeId, gap_start: MissionTime, gap_end: MissionTime },
     #[error(

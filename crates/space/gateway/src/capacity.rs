@@ -77,10 +77,10 @@ pub fn find_excess_order(
         let contacts = plan.get_contacts().iter().filter(|contact| contact.receiver == satellite);
         let (uplinks, crosslinks): (Vec<&Contact>, Vec<_>) = contacts.partition(|contact| contact.sender.is_center());
         let mut gaps = BTreeMap::<_, Vec<_>>::new();
-        for order in orders {
-            gaps.entry(find_gap(&uplinks, order)).or_default().push(order);
+        for order in &orders {
+            gaps.entry(find_gap(&uplinks, order)).or_default().push(*order);
         }
-        gaps.into_iter().find_map(|(gap, orders)| {
+        gaps.into_iter().find_map(|(gap, due_orders)| {
             let (start, end) = gap?;
             let crosslink_count = crosslinks.iter().filter(|contact| (start..end).contains(&contact.start)).count();
             let capacity = OPERATOR_SHARE_BYTES + crosslink_count * CARRIAGE_BUDGET_BYTES;
@@ -88,10 +88,15 @@ pub fn find_excess_order(
             let mut free_count =
                 if is_in_sequence { limits.get_max_sequence_count() } else { limits.max_pending_count } / 2;
             // The commands that the gate has accepted take no space in the store.
-            let mut stored = orders.iter().skip_while(|order| {
+            let is_new = |order: &&OrderSummary| new_ids.contains(&order.id);
+            let (due_new, due_held): (Vec<_>, Vec<_>) = due_orders.into_iter().partition(is_new);
+            // The held commands of later periods reach the gate before the new ones, and keep their records.
+            let later = orders.iter().copied().filter(|order| order.start_time >= end && !is_new(order));
+            let overflow = due_held.into_iter().chain(later).chain(due_new).skip_while(|order| {
                 let weight = if is_in_sequence { GateLimits::weigh_sequence_order(order.size as usize) } else { 1 };
                 free_count.checked_sub(weight).inspect(|count| free_count = *count).is_some()
             });
+            let mut stored = overflow.filter(|order| order.start_time < end);
             let mut byte_count = 0;
             let excess = stored.find(|order| {
                 byte_count += estimate_bundle_bytes(order);
@@ -174,6 +179,17 @@ mod tests {
         orders.iter_mut().for_each(|order| (order.size, order.is_in_sequence) = (256, true));
         let excess = find_excess_order(&plan, &create_orders(5000..5384, 3), &orders).unwrap();
         assert_eq!(excess.command, orders[4096 + 455].id);
+    }
+
+    /// The store takes 256 orders, and drops those that are due last.
+    #[test]
+    fn count_held_orders_of_later_gaps_against_the_gate() {
+        let plan = ContactPlan::new([0, 6, 12].map(|hour| create_contact(NodeId::FIRST_CENTER, hour)));
+        let orders = create_orders(0..384, 3);
+        for (later_count, excess_index) in [(100, 284), (1000, 256)] {
+            let excess = find_excess_order(&plan, &create_orders(1000..1000 + later_count, 9), &orders);
+            assert_eq!(excess.map(|excess| excess.command), Some(orders[excess_index].id));
+        }
     }
 
     #[test]
