@@ -1,6 +1,6 @@
 # Simultaneous approvals of overlapping burns both passed
 
-**Found by** a review; [the earlier fix](bug-approval-skips-conflict-check.md) named it as a limit. Each approver read the other burn as unapproved, and both burns ran without consent.
+**Found by** a review; [the earlier fix](bug-approval-skips-conflict-check.md) named it as a limit. Each approver read the other burn as unapproved, so both burns were approved without consent. Two threads of Python showed it on real processes.
 
 **Cause.** The check and the submission are two steps, and nothing ordered them between clients.
 

@@ -9,6 +9,6 @@
 **Rejected,** by reading. Removing the forecast whenever any log is unread: one dead center would remove every forecast for its whole outage, and `unread_centers` names it already.
 Adding the center to `unread_centers`: its commands were read, and that list turns an unapproved burn into "may have run".
 
-**Cost.** A center that fails between the lookup and this read delays one status by 3 s instead of 1 s.
+**Cost.** A center that fails between the lookup and this read delays one status by 3 s instead of 1 s. A server waits only 2 s for a forecast, so behind a slower log it shows none, and no warning.
 
 **Tests.** `wait_for_slow_governance_entries_of_a_center_that_has_answered`, `warn_of_center_that_does_not_list_its_governance_entries`.
