@@ -10,7 +10,7 @@ A log with released records is complete only while its archive has each released
 
 **Rejected.** Probing only the first and the last part: a second tester restarted a validator during a rebuild, and got 0 with half of the parts absent
 (`find_an_absent_part_between_the_first_and_the_last_after_a_start`). Always requiring a quorum: the first validators of a new epoch would never report 0. The empty log of a later epoch counts as complete after 10 s without a quorum, if a gateway has answered, and no certificate or peer shows an entry.
-That is wrong for a replaced disk that hears no peer before the epoch's first anchor, and is still open.
+That is wrong for a replaced disk that hears no peer before the epoch's first anchor, and is [gone](bug-empty-log-reads-complete.md).
 
 **Cost.** A restarted validator reports 1 until it has a quorum, and has probed its archive with one or two small requests per 4 MiB, 32 parts at a time. An emptied archive of a running validator is noticed within 2 s, for two to four small requests per log in that time.
 

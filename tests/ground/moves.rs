@@ -127,12 +127,11 @@ async fn check_fetch_from_replaced_mirrors(is_closed: bool, is_mirror_epoch_clos
 
     mirrors.iter().for_each(|mirror| center.supervisor.pause_process(*mirror).unwrap());
     let moved = MovedValidator::start(&center, &gateway, mirrors[0], next_log);
-    let is_incomplete = async || moved.wait_for_status(next_log).await.has_incomplete_epoch();
     check_status_stays_incomplete(&moved, next_log).await;
     mirrors.iter().for_each(|mirror| center.supervisor.resume_process(*mirror).unwrap());
     wait_until("the log is stored", async || read_mirror(&moved.config.node.data_directory).is_some()).await;
     if is_mirror_epoch_closed {
-        wait_until("the status shows a complete log", async || !is_incomplete().await).await;
+        wait_until("the status shows a complete log", async || moved.has_earlier_log(next_log).await).await;
     } else {
         check_status_stays_incomplete(&moved, next_log).await;
     }
@@ -156,7 +155,7 @@ async fn report_new_validator_as_incomplete_until_its_head_closes_the_earlier_ep
     gateway.finalize_governance(&mut center, GovernanceAction::CloseEpoch { log: LOG });
     check_status_stays_incomplete(&moved, next_log).await;
     let moved = moved.restart_thread(|config| config.destroyed_epochs = vec![LOG.epoch]);
-    wait_until("no log is incomplete", async || !moved.wait_for_status(next_log).await.has_incomplete_epoch()).await;
+    wait_until("no earlier log is incomplete", async || moved.has_earlier_log(next_log).await).await;
     moved.stop_thread();
 }
 
@@ -186,13 +185,10 @@ async fn report_new_validator_as_incomplete_until_it_holds_the_orphaned_entries(
     check_status_stays_incomplete(&moved, next_log).await;
 
     (2..=3).for_each(|number| center.start_process(number));
-    wait_until("no log is incomplete", async || !moved.wait_for_status(next_log).await.has_incomplete_epoch()).await;
+    wait_until("no earlier log is incomplete", async || moved.has_earlier_log(next_log).await).await;
     (1..=3).for_each(|number| center.kill_process(number));
     let moved = moved.restart_thread(|_| {});
-    wait_until("the restart awaits no replaced validator", async || {
-        !moved.wait_for_status(next_log).await.has_incomplete_epoch()
-    })
-    .await;
+    wait_until("the restart awaits no replaced validator", async || moved.has_earlier_log(next_log).await).await;
     moved.stop_thread();
     assert_eq!(count_records(), 2);
 }
@@ -209,8 +205,9 @@ async fn report_new_validator_as_incomplete_while_no_holder_of_an_orphaned_tail_
     gateway.finalize_governance(&mut center, GovernanceAction::CloseEpoch { log: LOG });
     let moved = MovedValidator::start(&center, &gateway, get_process_id(1), next_log);
     moved.wait_for_status(next_log).await;
-    let is_complete = async || !moved.wait_for_status(next_log).await.has_incomplete_epoch();
-    let completion = tokio::time::timeout(TIMEOUT * 3 / 4, wait_until("no log is incomplete", is_complete)).await;
+    let is_complete = async || moved.has_earlier_log(next_log).await;
+    let completion =
+        tokio::time::timeout(TIMEOUT * 3 / 4, wait_until("no earlier log is incomplete", is_complete)).await;
     assert!(completion.is_err(), "the status is complete without the orphaned entry");
     let moved = moved.restart_thread(|_| {});
     check_status_stays_incomplete(&moved, next_log).await;
@@ -237,11 +234,11 @@ async fn report_new_validator_as_incomplete_until_validators_of_a_forked_epoch_h
 
     (6..=7).for_each(|number| center.start_process(number));
     let moved = moved.restart_thread(|config| config.validators = center.read_config(1).validators.split_off(4));
-    wait_until("no log is incomplete", async || !moved.wait_for_status(next_log).await.has_incomplete_epoch()).await;
+    wait_until("no earlier log is incomplete", async || moved.has_earlier_log(next_log).await).await;
     moved.stop_thread();
 }
 
-/// No other validator runs. That of `log` must list `LOG` as incomplete with the first `destroyed` epochs, and no log with the second.
+/// No other validator runs. That of `log` must list `LOG` as incomplete with the first `destroyed` epochs, and no earlier log with the second.
 async fn check_wait_for_replaced_validators(
     center: &TestCenter,
     gateway: &TestGateway,
@@ -258,7 +255,7 @@ async fn check_wait_for_replaced_validators(
     let copies = moved.wait_for_status(log).await.mirrors;
     assert!(copies.iter().any(|copy| copy.log == LOG && !copy.is_full_copy()), "{LOG} is complete in {copies:?}");
     let moved = moved.restart_thread(|config| config.destroyed_epochs = destroyed[1].to_vec());
-    wait_until("no log is incomplete", async || !moved.wait_for_status(log).await.has_incomplete_epoch()).await;
+    wait_until("no earlier log is incomplete", async || moved.has_earlier_log(log).await).await;
     moved.stop_thread();
 }
 
@@ -289,7 +286,25 @@ async fn report_moved_mirror_of_a_dead_center_as_incomplete_until_its_replaced_v
 async fn check_status_stays_incomplete(moved: &MovedValidator, log: LogId) {
     assert!(moved.wait_for_status(log).await.has_incomplete_epoch(), "the first status for {log} is complete");
     tokio::time::sleep(orbital_transfer::SURVEY_TIMEOUT).await;
-    assert!(moved.wait_for_status(log).await.has_incomplete_epoch(), "the second status for {log} is complete");
+    assert!(!moved.has_earlier_log(log).await, "the second status for {log} is complete");
+}
+
+/// The other validators of the epoch may have acknowledged entries that no anchor covers.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn report_empty_log_of_a_later_epoch_as_incomplete_without_a_quorum() {
+    let mut center = TestCenter::create();
+    let gateway = TestGateway::start(&center);
+    let next_log = LogId { epoch: 1, ..LOG };
+    let validators = center.fleet.fleet.create_validator_set(next_log, 7);
+    gateway.finalize_governance(&mut center, GovernanceAction::ReplaceValidators { center: CENTER, validators });
+    gateway.finalize_governance(&mut center, GovernanceAction::CloseEpoch { log: LOG });
+    let moved = MovedValidator::start(&center, &gateway, get_process_id(1), next_log)
+        .restart_thread(|config| config.destroyed_epochs = vec![LOG.epoch]);
+    wait_until("no earlier log is incomplete", async || moved.has_earlier_log(next_log).await).await;
+    // This exceeds the 10 s after which a validator stops waiting for a quorum of peers.
+    tokio::time::sleep(4 * orbital_transfer::SURVEY_TIMEOUT).await;
+    assert!(moved.wait_for_status(next_log).await.has_incomplete_epoch(), "{next_log} is complete without a quorum");
+    moved.stop_thread();
 }
 
 /// Validator 1 of a new epoch, on a machine from which it reaches no peer.
@@ -349,6 +364,15 @@ impl MovedValidator {
             statuses.into_iter().flat_map(|(_, status)| status).find(|status| status.log == log)
         })
         .await
+    }
+
+    /// Returns whether the status for `log` lists `LOG` as stored, and no incomplete log but `log`, which lacks a quorum.
+    async fn has_earlier_log(&self, log: LogId) -> bool {
+        let mut status = self.wait_for_status(log).await;
+        status.mirrors.retain(|copy| copy.log != log || log == LOG);
+        let is_stored =
+            log.center == LOG.center || status.mirrors.iter().any(|copy| copy.log == LOG && copy.is_full_copy());
+        is_stored && !status.has_incomplete_epoch()
     }
 
     fn restart_thread(mut self, edit_config: impl FnOnce(&mut ValidatorConfig)) -> Self {

@@ -30,8 +30,6 @@ pub(crate) struct ConsensusStatus {
     /// This validator's log and root head lack nothing that a quorum knew before this lease time.
     pub confirmed_at: Option<Duration>,
     pub may_sign: bool,
-    /// A later epoch is empty, no certificate exceeds it, and the peers have lacked a quorum for a while and report no entry.
-    pub awaits_first_quorum: bool,
     pub block_times: orbital_ledger::BlockTimes,
 }
 

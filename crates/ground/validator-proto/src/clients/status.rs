@@ -61,7 +61,7 @@ fn may_lack_entries<Reader: BranchReader>(view: &NodeView<Reader>, copy: &EpochV
     }
     let is_active = copy.get_root_log().status.is_active();
     if copy.log == own_log && is_active {
-        return !has_caught_up_in_consensus(view, copy);
+        return !has_caught_up_in_consensus(copy);
     }
     let is_written_by_predecessors = is_active && is_own_center && copy.own_id.is_none();
     let has_stale_head = !copy.get_head().state.chain.logs.contains_key(&own_log);
@@ -69,11 +69,9 @@ fn may_lack_entries<Reader: BranchReader>(view: &NodeView<Reader>, copy: &EpochV
 }
 
 /// Returns whether this process has once held all that a quorum of the log's validators reported, and holds every root-final entry.
-fn has_caught_up_in_consensus<Reader: BranchReader>(view: &NodeView<Reader>, copy: &EpochView<Reader>) -> bool {
+fn has_caught_up_in_consensus<Reader: BranchReader>(copy: &EpochView<Reader>) -> bool {
     let reader = &copy.active_branch.reader;
-    let is_confirmed = copy.consensus.is_some_and(|status| {
-        status.confirmed_at.is_some() || (status.awaits_first_quorum && view.has_head_of_gateway)
-    });
+    let is_confirmed = copy.consensus.is_some_and(|status| status.confirmed_at.is_some());
     is_confirmed && !reader.lacks_prefix() && reader.get_size() >= copy.prover.get_root_final_size()
 }
 

@@ -296,13 +296,7 @@ impl<Log: EpochLog, ReplyAddress> Consensus<Log, ReplyAddress> {
         let head_position = prover.get_knowledge().snapshot.head.header.get_position();
         let confirmed_at = self.lease.update_confirmed_time(status.size, head_position, prover.get_root_final_size());
         let confirmed_at = if status.is_ready() && self.may_sign() { confirmed_at } else { None };
-        let awaits_first_quorum = self.log.epoch > 0
-            && status.size == 0
-            && self.may_sign()
-            && !self.peer_quorum.is_present(self.clocks.monotonic_time)
-            && self.peers.iter().filter_map(|peer| peer.link.as_ref()?.newest_heartbeat).all(|peer| peer.log_size == 0);
         ConsensusStatus {
-            awaits_first_quorum,
             view: status.view,
             leader: status.leader,
             confirmed_at,

@@ -46,10 +46,6 @@ impl PeerQuorum {
         if peer_sizes.iter().flatten().count() >= compute_quorum_size(peer_sizes.len()) {
             self.seen_at = now;
         }
-        self.is_present(now)
-    }
-
-    pub fn is_present(&self, now: Duration) -> bool {
         now < self.seen_at + QUORUM_TIMEOUT
     }
 }
