@@ -25,6 +25,11 @@ const INCREASE_WEIGHT: usize = 4 << 10;
 const MIN_FAIR_SHARE: f64 = 0.8;
 /// The leader's own submissions need one message less. With the same target it would fill the link that every proposal takes.
 const LEADER_TARGET_FACTOR: f64 = 0.75;
+/// On a slow network, the target is this multiple of the base latency.
+const BASE_FACTOR: f64 = 1.5;
+/// The same for a validator that sends most of the weight. Its window alone is too small to overlap blocks, so each submission
+/// also waits for the block in flight, which takes up to one more base latency and is no queue.
+const MAIN_ORIGIN_BASE_FACTOR: f64 = 2.0;
 /// A latency beyond this, or the target if that is larger, shrinks the window to its minimum, where it is measured again. The bound
 /// keeps one late commit, such as the first after a view change, from raising the target further.
 const MAX_EMPTY_LATENCY: Duration = Duration::from_millis(40);
@@ -43,6 +48,8 @@ struct Round {
     latency_sum: Duration,
     sample_count: u32,
     peak_weight: usize,
+    /// The weight of the own submissions that have committed or were rejected.
+    removed_weight: usize,
     /// The weight and the origins of all blocks of the round.
     committed_weight: usize,
     origins: ValidatorMask,
@@ -54,6 +61,10 @@ pub(crate) struct SendWindow {
     pub round_time: Duration,
     min_target: Duration,
     max_weight: usize,
+    /// The lower bound of `max_weight` at its last adjustment.
+    min_weight: usize,
+    /// Whether most of the weight of the last round was this validator's.
+    is_main_origin: bool,
     /// The weight that was released since `counted_since`, and is neither committed nor rejected.
     weight: usize,
     counted_since: Duration,
@@ -77,6 +88,8 @@ impl SendWindow {
             round_time: Duration::ZERO,
             min_target: target_latency,
             max_weight: INITIAL_WEIGHT,
+            min_weight: MIN_WEIGHT,
+            is_main_origin: false,
             weight: 0,
             counted_since: Duration::ZERO,
             expiry_count: 0,
@@ -131,6 +144,7 @@ impl SendWindow {
 
     /// Removes a submission that has committed or was rejected.
     pub fn record_removal(&mut self, released_at: Duration, weight: usize) {
+        self.round.removed_weight = self.round.removed_weight.saturating_add(weight);
         if released_at >= self.counted_since {
             self.weight -= weight;
         }
@@ -160,8 +174,8 @@ impl SendWindow {
         let round = std::mem::replace(&mut self.round, next_round);
         self.latency = (round.latency_sum / round.sample_count).max(Duration::from_millis(1));
         let is_used = round.peak_weight >= self.max_weight / 2;
-        let min_weight = self.compute_min_weight();
-        if is_used && self.max_weight == MIN_WEIGHT || self.latency < self.base_latency {
+        self.is_main_origin = round.removed_weight > round.committed_weight / 2;
+        if is_used && self.max_weight <= self.min_weight || self.latency < self.base_latency {
             self.base_latency = self.latency;
         }
         let mut factor = self.get_target().div_duration_f64(self.latency).sqrt().clamp(0.5, 2.0);
@@ -177,7 +191,8 @@ impl SendWindow {
                 round.committed_weight as f64 * round_count / round.origins.count_validators().max(1) as f64;
             let max_weight = (self.max_weight as f64 * factor) as usize + INCREASE_WEIGHT;
             let fair_weight = (mean_weight * MIN_FAIR_SHARE * factor.min(1.0)) as usize;
-            self.max_weight = max_weight.max(fair_weight).clamp(min_weight, MAX_WEIGHT);
+            self.min_weight = self.compute_min_weight();
+            self.max_weight = max_weight.max(fair_weight).clamp(self.min_weight, MAX_WEIGHT);
         }
     }
 
@@ -189,7 +204,9 @@ impl SendWindow {
     }
 
     fn get_target(&self) -> Duration {
-        self.min_target.max(self.base_latency * 3 / 2).mul_f64(if self.is_leader { LEADER_TARGET_FACTOR } else { 1.0 })
+        let role_factor = if self.is_leader { LEADER_TARGET_FACTOR } else { 1.0 };
+        let base_factor = if self.is_main_origin { MAIN_ORIGIN_BASE_FACTOR } else { BASE_FACTOR * role_factor };
+        self.min_target.mul_f64(role_factor).max(self.base_latency.mul_f64(base_factor))
     }
 
     fn get_weight_per_s(&self) -> f64 {

@@ -199,3 +199,27 @@ fn open_window_although_unloaded_latency_is_near_target_latency() {
         assert!(commit_count > 900, "commit_count is {commit_count} at delay_us {delay_us}");
     }
 }
+
+/// Each submission waits for the block in flight, which nearly doubles its latency.
+#[test]
+fn open_window_of_the_only_origin() {
+    // The leader has index 0.
+    for (origin_index, delay_ms) in [(0, 3), (0, 4), (0, 7), (2, 11)] {
+        let mut load = Load::new(2);
+        load.network.links.iter_mut().for_each(|link| link.extra_delay = Duration::from_millis(delay_ms));
+        load.run_load(2_000, &VALIDATORS[origin_index..][..1], 10_000, 1);
+        load.run_load(1_000, &VALIDATORS[origin_index..][..1], 10_000, 1);
+        let commit_count = load.latencies[&CLIENTS[0]].len();
+        assert!(commit_count > 900, "commit_count is {commit_count} at delay_ms {delay_ms}");
+    }
+}
+
+#[test]
+fn open_window_although_unloaded_latency_is_far_above_target_latency() {
+    let mut load = Load::new(0);
+    load.network.links.iter_mut().for_each(|link| link.extra_delay = Duration::from_millis(20));
+    load.run_load(6_000, &VALIDATORS[2..3], 10_000, 2);
+    load.run_load(1_000, &VALIDATORS[2..3], 10_000, 2);
+    let commit_count = load.latencies[&CLIENTS[0]].len();
+    assert!(commit_count > 450, "commit_count is {commit_count}");
+}
