@@ -183,6 +183,11 @@ impl FaultyDisk {
 }
 
 impl Disk for FaultyDisk {
+    /// The same seed must give the same order of operations.
+    fn allows_concurrent_syncs(&self) -> bool {
+        false
+    }
+
     fn open_file(&self, path: &Path, caching: Caching, create: bool) -> io::Result<Box<dyn DiskFile>> {
         let mut state = self.0.lock();
         let inode_index = match state.names.get(path) {

@@ -76,6 +76,22 @@ impl Directory {
         self.disk.remove_file(&path).map_err(|error| StorageError::from_io(&path, error))
     }
 
+    /// Syncs the content of `files` concurrently, so that the caller waits for the disk's latency once (`journal/slow-disk.md`).
+    pub(crate) fn sync_files<'a>(&self, files: impl IntoIterator<Item = &'a File>) -> Result<(), StorageError> {
+        std::thread::scope(|scope| {
+            let (mut local_files, mut threads) = (Vec::new(), Vec::new());
+            for file in files {
+                let is_concurrent = !local_files.is_empty() && self.disk.allows_concurrent_syncs();
+                match is_concurrent.then(|| std::thread::Builder::new().spawn_scoped(scope, || file.sync_data())) {
+                    Some(Ok(thread)) => threads.push(thread),
+                    None | Some(Err(_)) => local_files.push(file),
+                }
+            }
+            local_files.into_iter().try_for_each(File::sync_data)?;
+            threads.into_iter().try_for_each(|thread| thread.join().expect("a sync does not panic"))
+        })
+    }
+
     pub(crate) fn sync_names(&self) -> Result<(), StorageError> {
         let result = self.disk.sync_directory(&self.path);
         result.map_err(|source| StorageError::SyncFailed { path: self.path.clone(), source })

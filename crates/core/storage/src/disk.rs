@@ -31,6 +31,10 @@ pub trait Disk: Send + Sync {
     /// Creates a directory and its missing ancestors, durably.
     fn create_directory(&self, path: &Path) -> io::Result<()>;
     fn sync_directory(&self, path: &Path) -> io::Result<()>;
+    /// Returns whether the syncs of one update may run on several threads.
+    fn allows_concurrent_syncs(&self) -> bool {
+        true
+    }
 }
 
 /// An open file of a [`Disk`].

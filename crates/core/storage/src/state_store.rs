@@ -206,7 +206,7 @@ impl StateStore {
             file.set_length(copy.len() as u64)?;
             files.push(file);
         }
-        files.iter().try_for_each(|file| file.sync_data())?;
+        self.directory.sync_files(&files)?;
         for copy_index in 0..COPY_COUNT {
             self.directory.rename_file(&get_temporary_name(copy_index), &self.get_file_name(copy_index))?;
         }

@@ -1,5 +1,6 @@
 //! All integration tests of this crate, in one binary.
 
+mod concurrent_syncs;
 mod item_file;
 mod log;
 mod revocation_store;

@@ -101,7 +101,8 @@ impl Branch {
     }
 
     pub fn sync_streams(&self) -> Result<(), StorageError> {
-        self.streams.iter().try_for_each(Stream::sync_files)
+        let files = Vec::from_iter(self.streams.iter().flat_map(Stream::take_dirty_files));
+        self.directory.sync_files(files.iter().map(Arc::as_ref))
     }
 
     /// Remembers the location for the scrubber and returns the error for the reader.

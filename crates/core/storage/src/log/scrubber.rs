@@ -267,7 +267,7 @@ impl Scrubber {
             let _sync_guard = self.shared.durable.lock();
             self.shared.guard_write(|| {
                 stream.overwrite_bytes(range.start, expected)?;
-                stream.sync_files()?;
+                stream.take_dirty_files().try_for_each(|file| file.sync_data())?;
                 self.shared.directory.sync_names()
             })?;
         }

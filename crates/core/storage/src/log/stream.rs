@@ -279,10 +279,9 @@ impl Stream {
         Ok(())
     }
 
-    /// Syncs the content of the files written since the last call. The caller syncs the directory.
-    pub fn sync_files(&self) -> Result<(), StorageError> {
-        let files = std::mem::take(&mut *self.dirty_files.lock());
-        files.values().try_for_each(|file| file.sync_data())
+    /// Returns the files that were written since the last call. The caller syncs them and the directory.
+    pub fn take_dirty_files(&self) -> impl Iterator<Item = Arc<File>> + use<> {
+        std::mem::take(&mut *self.dirty_files.lock()).into_values()
     }
 
     pub fn has_file(&self, offset: u64) -> Result<bool, StorageError> {
