@@ -25,10 +25,11 @@ pub struct Arguments {
     /// The passes that can be booked. The console then shows what they would gain for a waiting command.
     #[arg(long, value_name = "FILE")]
     opportunities: Option<PathBuf>,
-    /// How many of each center's newest entries the search index keeps in the data directory, at 13 bytes each.
-    #[arg(long, value_name = "COUNT", default_value_t = SearchRetention::DEFAULT_ENTRY_COUNT)]
-    search_entry_count: u64,
-    /// An existing directory for the search index of older entries. Without it, a search does not find those.
+    /// How many of each center's newest entries the search index keeps in the data directory, at 13 bytes each
+    /// [default: 8 billion, and without --search-archive the older ones while a quarter of the disk is free].
+    #[arg(long, value_name = "COUNT")]
+    search_entry_count: Option<u64>,
+    /// An existing directory for the search index of older entries. Without it, a search does not find those that are not kept.
     #[arg(long, value_name = "DIRECTORY")]
     search_archive: Option<PathBuf>,
     #[command(flatten)]

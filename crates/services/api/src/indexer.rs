@@ -4,7 +4,7 @@ use crate::blocking::run_blocking;
 use crate::branch_indexer::BranchIndexer;
 use crate::error::{ApiError, ApiResult};
 use crate::readable_prefix::find_unavailable_end;
-use crate::search_retention::{ReadableSizes, SearchRetention};
+use crate::search_retention::{ReadableSizes, SearchRetention, measure_free_fraction};
 use futures::FutureExt;
 use orbital_client::{Client, ClientError, EntryLocation, Refusal};
 use orbital_net::ledger::MAX_BATCH_ENTRY_COUNT;
@@ -13,7 +13,7 @@ use orbital_search::{DEFAULT_BLOCK_SIZE, Filter, Order, SearchError, SearchIndex
 use parking_lot::Mutex;
 use std::{
     ops::Range,
-    path::Path,
+    path::{Path, PathBuf},
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering},
@@ -117,14 +117,14 @@ impl Indexer {
             first_retained_index: 0.into(),
             has_release_failed: false.into(),
             log,
-            branches: BranchIndexer::start(client.clone(), directory, log),
+            branches: BranchIndexer::start(client.clone(), directory.clone(), log),
             is_confirmed: false.into(),
             repair_index: u64::MAX.into(),
             is_stalled: false.into(),
             unavailable_index: Mutex::default(),
         });
         tokio::spawn(Arc::clone(&indexer).follow_availability(client.clone()));
-        tokio::spawn(Arc::clone(&indexer).follow_retention(client.clone(), retention.entry_count));
+        tokio::spawn(Arc::clone(&indexer).follow_retention(client.clone(), retention, directory));
         tokio::spawn(Arc::clone(&indexer).follow_log(client));
         Ok(indexer)
     }
@@ -200,13 +200,17 @@ impl Indexer {
         }
     }
 
-    async fn follow_retention(self: Arc<Self>, client: Client, retained_count: u64) {
+    async fn follow_retention(self: Arc<Self>, client: Client, retention: SearchRetention, directory: PathBuf) {
+        let retained_count = retention.entry_count.unwrap_or(SearchRetention::DEFAULT_ENTRY_COUNT);
         let mut sizes = ReadableSizes::default();
         loop {
             let head = client.get_session().get_head();
             let is_readable = |location| client.read_entries(location, 1).map(|result| result.is_ok());
             let first_index = sizes.find_first_index(&head.state, self.log, retained_count, is_readable).await;
-            self.first_retained_index.store(first_index, Ordering::Relaxed);
+            let indexes = self.index.get_first_index()..self.index.get_size();
+            let keeps_all = first_index == 0
+                || retention.keeps_older_entries(indexes, first_index, measure_free_fraction(&directory));
+            self.first_retained_index.store(if keeps_all { 0 } else { first_index }, Ordering::Relaxed);
             sleep(RETRY_INTERVAL).await;
         }
     }

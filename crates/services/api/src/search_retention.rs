@@ -3,13 +3,18 @@
 use orbital_client::EntryLocation;
 use orbital_protocol::{Hash, LogId, RootState};
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+/// The default retention deletes no entry while this part of the disk is free.
+const MIN_FREE_FRACTION: f64 = 0.25;
 
 /// How much of each center's search index stays in the server's data directory.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct SearchRetention {
-    /// The newest entries of a center, over all its epochs. Those that are not root-final stay too.
-    pub entry_count: u64,
+    /// The newest entries of a center, over all its epochs. Those that are not root-final stay too. `None` stands for
+    /// [`Self::DEFAULT_ENTRY_COUNT`], and without an archive also keeps the older entries while the disk has room.
+    pub entry_count: Option<u64>,
     /// An existing directory that takes the older part, which stays searchable. Without one, that part is deleted.
     pub archive_directory: Option<PathBuf>,
 }
@@ -17,6 +22,15 @@ pub struct SearchRetention {
 impl SearchRetention {
     /// About 100 GB, and four and a half days of a center's full load.
     pub const DEFAULT_ENTRY_COUNT: u64 = 8_000_000_000;
+
+    /// Returns whether an index with the entries `indexes` keeps those below `first_index`. One that lacks more of those than it
+    /// holds skips them, since the newest entries are searchable only after the earlier ones are indexed.
+    pub(crate) fn keeps_older_entries(&self, indexes: Range<u64>, first_index: u64, free_fraction: f64) -> bool {
+        self.entry_count.is_none()
+            && self.archive_directory.is_none()
+            && free_fraction >= MIN_FREE_FRACTION
+            && first_index.saturating_sub(indexes.end) <= indexes.end.saturating_sub(indexes.start)
+    }
 
     /// Returns the archive's directory for the index `name` of the fleet with `genesis_hash`. An index that
     /// `has_archived_block` takes over the directory without a fingerprint, which earlier releases wrote.
@@ -31,10 +45,9 @@ impl SearchRetention {
     }
 }
 
-impl Default for SearchRetention {
-    fn default() -> Self {
-        Self { entry_count: Self::DEFAULT_ENTRY_COUNT, archive_directory: None }
-    }
+/// Returns the available part of the file system of `directory`, or 0 if it is unknown.
+pub(crate) fn measure_free_fraction(directory: &Path) -> f64 {
+    rustix::fs::statvfs(directory).map_or(0.0, |disk| disk.f_bavail as f64 / disk.f_blocks.max(1) as f64)
 }
 
 /// By log, the size of the largest anchor whose last entry was read. A hacked center can anchor any size, so only these
@@ -90,10 +103,23 @@ mod tests {
     }
 
     #[test]
+    fn delete_no_indexed_entry_by_default_while_the_disk_has_room() {
+        let retention = SearchRetention::default();
+        assert!(retention.keeps_older_entries(0..100, 50, 0.3));
+        assert!(retention.keeps_older_entries(0..100, 200, 0.3));
+        assert!(!retention.keeps_older_entries(0..100, 201, 0.3), "a new server indexes the whole log first");
+        assert!(!retention.keeps_older_entries(0..100, 50, 0.2), "the index fills the disk");
+        let with_count = SearchRetention { entry_count: Some(50), archive_directory: None };
+        let with_archive = SearchRetention { entry_count: None, archive_directory: Some("archive".into()) };
+        assert!([with_count, with_archive].iter().all(|retention| !retention.keeps_older_entries(0..100, 50, 0.3)));
+        assert!(measure_free_fraction(&std::env::temp_dir()) > 0.0);
+    }
+
+    #[test]
     fn give_each_fleet_its_own_archive_and_keep_blocks_of_earlier_release() {
         let parent = tempfile::tempdir().unwrap();
         std::fs::create_dir(parent.path().join("1001-0")).unwrap();
-        let retention = SearchRetention { entry_count: 1, archive_directory: Some(parent.path().into()) };
+        let retention = SearchRetention { entry_count: Some(1), archive_directory: Some(parent.path().into()) };
         let other = retention.select_archive("1001-0", Hash([2; 32]), false).unwrap();
         let own = retention.select_archive("1001-0", Hash([1; 32]), true).unwrap();
         assert_eq!((own.exists(), other.exists()), (true, false));
