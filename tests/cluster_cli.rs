@@ -174,6 +174,17 @@ fn require_a_second_copy_without_a_wan_and_share_the_scrub_rate_of_a_host() {
 }
 
 #[test]
+fn require_an_archive_for_a_deployment_with_a_wan() {
+    let workspace = Workspace::new();
+    let init = format!("{INIT} --hosts 192.0.2.1 --first-port 7000");
+    let error = workspace.run_orbital(&format!("{init} --public-keys keys")).unwrap_err();
+    assert!(error.contains("--no-archive"), "{error}");
+    let error = workspace.run_orbital(&format!("{init} --public-keys keys --no-archive")).unwrap_err();
+    assert!(error.contains("keys") && !error.contains("archive"), "{error}");
+    workspace.run_orbital(&init).unwrap();
+}
+
+#[test]
 fn set_up_an_archive_group_for_each_center() {
     use orbital_config::{ConfigFile, ValidatorConfig};
     let workspace = Workspace::new();

@@ -14,6 +14,9 @@ use orbital_protocol::{FinalityMode, FleetFormat, MAX_CENTER_COUNT, Role, Routin
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+const DISK_GROWTH_MESSAGE: &str = "without --archive no entry ever leaves a disk, and at 20,000 entries/s a validator stores \
+                                   77 GB a day for its own log and for each mirror";
+
 #[derive(clap::Args)]
 pub struct InitArguments {
     #[arg(long, default_value_t = 31, value_parser = clap::value_parser!(u16).range(1..=1000))]
@@ -82,8 +85,9 @@ pub struct InitArguments {
     /// center's number. Without it, the validators' disks keep every entry.
     #[arg(long, value_name = "LOCATION")]
     archive: Option<String>,
-    /// Accept that, with --no-wan, the loss of a center loses its entries unless you run `orbital store backup`.
-    #[arg(long, requires = "no_wan", conflicts_with = "archive")]
+    /// Accept that a deployment's disks fill, and that with --no-wan the loss of a center loses its entries unless you run
+    /// `orbital store backup`.
+    #[arg(long, conflicts_with = "archive")]
     no_archive: bool,
     /// Derive every key from this text, for reproducible tests. Anyone who knows it has every key.
     #[arg(long, value_name = "TEXT")]
@@ -108,12 +112,18 @@ pub fn initialize_cluster(directory: &Path, arguments: InitArguments) -> anyhow:
     let InitArguments { satellite_count, center_count, speed, no_wan, .. } = arguments;
     let addresses = &arguments.addresses;
     let mut hosts = addresses.hosts.iter().chain(addresses.placement.iter().map(|(_, host)| host));
-    let is_deployment = hosts.any(|host| !host.is_loopback()) || arguments.public_keys.is_some();
-    anyhow::ensure!(
-        !(is_deployment && no_wan) || arguments.archive.is_some() || arguments.no_archive,
-        "with --no-wan no other center copies a log, so a destroyed center loses its root-final entries; pass --archive, \
-         or --no-archive if backups cover that"
-    );
+    let has_remote_host = hosts.any(|host| !host.is_loopback());
+    if arguments.archive.is_none() && !arguments.no_archive {
+        anyhow::ensure!(
+            !(no_wan && (has_remote_host || arguments.public_keys.is_some())),
+            "with --no-wan no other center copies a log, so a destroyed center loses its root-final entries; pass --archive, \
+             or --no-archive if backups cover that"
+        );
+        anyhow::ensure!(
+            !(has_remote_host && arguments.public_keys.is_some()),
+            "{DISK_GROWTH_MESSAGE}; pass --archive, or --no-archive if the disks suffice"
+        );
+    }
     let mut clock = ClockConfig::start_after(Duration::ZERO, speed);
     let mission_start_unix_ms = arguments.mission_start.map(|start| u64::try_from(start.as_millisecond()));
     let mission_start_unix_ms = mission_start_unix_ms.transpose().context("--mission-start is before 1970")?;
@@ -212,10 +222,9 @@ fn report_archive(cluster: &Cluster, options: &ClusterOptions) {
     let is_remote = |id| cluster.get_address(id).is_ok_and(|address| !address.ip().is_loopback());
     let has_remote_node = cluster.get_process_ids().into_iter().any(is_remote);
     match &options.archive {
-        None if has_remote_node || options.public_key_directory.is_some() => eprintln!(
-            "warning: without --archive no entry ever leaves a disk, and at 20,000 entries/s a validator stores 77 GB a day \
-             for its own log and for each mirror"
-        ),
+        None if has_remote_node || options.public_key_directory.is_some() => {
+            eprintln!("warning: {DISK_GROWTH_MESSAGE}")
+        }
         Some(location) if location.contains("://") => {
             println!("Each validator needs S3 credentials that write its own archive, and read those of its center.")
         }

@@ -4,7 +4,9 @@
 //! configuration shows that a file system belongs there.
 
 use crate::archive::{LogArchive, ObjectStore};
-use crate::mounts::{find_local_file_system, find_manual_mount_directory, find_unmounted_point};
+use crate::mounts::{
+    find_local_file_system, find_manual_mount_directory, find_possible_mount_point, find_unmounted_point,
+};
 use crate::object_stores::{OpenError, open_directory_store};
 use parking_lot::Mutex;
 use std::io;
@@ -143,8 +145,8 @@ impl ObjectStore for MarkedDirectory {
 
 /// Does what [`initialize_directory`] does for a caller that has not been told that the file system is mounted.
 ///
-/// An unmounted mount point is on the local disk, so the directory must be on neither the root's file system nor that of
-/// `protected_directory`, if there is one. A marker in its parent shows that the operator has meant that file system.
+/// An unmounted mount point is on a local disk. With a `protected_directory`, `location` must therefore be on neither its file
+/// system nor the root's, and in no possible mount point that holds no other archive. A marker in the parent overrides that.
 pub fn start_directory(location: &str, protected_directory: Option<&Path>) -> Result<(), OpenError> {
     let create_error = |error: io::Error| OpenError::Unusable { location: location.into(), reason: error.to_string() };
     let path = std::path::absolute(location).map_err(create_error)?;
@@ -154,12 +156,23 @@ pub fn start_directory(location: &str, protected_directory: Option<&Path>) -> Re
         }
         if let Some(protected_directory) = protected_directory
             && !resembles_remote_location(location)
-            && let Some(directory) = find_local_file_system(&path, protected_directory).map_err(create_error)?
         {
-            return Err(OpenError::LocalFileSystem { location: location.into(), directory: directory.into() });
+            if let Some(directory) = find_local_file_system(&path, protected_directory).map_err(create_error)? {
+                return Err(OpenError::LocalFileSystem { location: location.into(), directory: directory.into() });
+            }
+            if let Some(directory) = find_possible_mount_point(&path).map_err(create_error)?
+                && !has_marked_child(&directory)
+            {
+                return Err(OpenError::PossibleMountPoint { location: location.into(), directory });
+            }
         }
     }
     initialize_directory(location)
+}
+
+fn has_marked_child(directory: &Path) -> bool {
+    let mut children = std::fs::read_dir(directory).into_iter().flatten().flatten();
+    children.any(|child| child.path().join(MARKER_NAME).exists())
 }
 
 /// Writes the marker, and creates the directory `location` but none of its parents.
@@ -211,6 +224,26 @@ mod tests {
         fn get_protected_directory(&self) -> Option<&Path> {
             Some(self.0.path())
         }
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn start_no_archive_in_a_possible_mount_point_on_a_third_file_system() {
+        let parent = tempfile::tempdir_in("/dev/shm").unwrap();
+        let start_below =
+            |name: &str| start_directory(parent.path().join(name).to_str().unwrap(), Some(Path::new("/")));
+        std::fs::create_dir(parent.path().join("nas")).unwrap();
+        for name in ["nas", "nas/monday"] {
+            let error = start_below(name).unwrap_err();
+            assert!(error.to_string().contains("may be an unmounted mount point"), "{name}: {error}");
+        }
+        assert!(std::fs::read_dir(parent.path().join("nas")).unwrap().next().is_none());
+        initialize_directory(parent.path().join("nas/monday").to_str().unwrap()).unwrap();
+        start_below("nas/tuesday").unwrap();
+
+        // A directory that does not exist is no mount point, and its parent is mounted.
+        std::fs::remove_dir_all(parent.path()).unwrap();
+        start_directory(parent.path().to_str().unwrap(), Some(Path::new("/"))).unwrap();
     }
 
     #[test]

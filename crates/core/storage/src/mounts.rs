@@ -46,6 +46,27 @@ pub fn find_local_file_system<'a>(path: &Path, data_directory: &'a Path) -> io::
     Ok(None)
 }
 
+/// Returns the nearest existing directory at or above `path`, unless it cannot hide an unmounted file system: it is the root of
+/// a mounted one, or on a network file system.
+pub fn find_possible_mount_point(path: &Path) -> io::Result<Option<PathBuf>> {
+    let path = resolve_path(path)?;
+    let directory = find_existing_ancestor(&path);
+    let is_mounted = read_device(directory)? != read_device(directory.parent().unwrap_or(directory))?;
+    Ok((!is_mounted && !is_network_file_system(directory)?).then(|| directory.into()))
+}
+
+#[cfg(target_os = "linux")]
+fn is_network_file_system(path: &Path) -> io::Result<bool> {
+    /// From `linux/magic.h`: NFS, CIFS, SMB2, Ceph, 9P and FUSE.
+    const MAGIC_NUMBERS: [u32; 6] = [0x6969, 0xff53_4d42, 0xfe53_4d42, 0x00c3_6400, 0x0102_1997, 0x6573_5546];
+    Ok(MAGIC_NUMBERS.contains(&(rustix::fs::statfs(path)?.f_type as u32)))
+}
+
+#[cfg(not(target_os = "linux"))]
+fn is_network_file_system(_path: &Path) -> io::Result<bool> {
+    Ok(false)
+}
+
 fn find_unmounted_entry(path: &Path, entries: Vec<MountEntry>) -> io::Result<Option<PathBuf>> {
     for MountEntry { mount_point, is_bind } in entries {
         // A dead file server makes any access to its mount point hang, so only the parent of an unrelated one is read.

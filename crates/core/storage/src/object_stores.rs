@@ -68,6 +68,11 @@ pub enum OpenError {
         directory.display()
     )]
     LocalFileSystem { location: String, directory: std::path::PathBuf },
+    #[error(
+        "{} is on a local disk, and may be an unmounted mount point: mount it, or run `orbital store init {location}`",
+        directory.display()
+    )]
+    PossibleMountPoint { location: String, directory: std::path::PathBuf },
     #[error("cannot open the archive {location}: {reason}")]
     Unusable { location: String, reason: String },
     #[error("the server of {0} does not enforce conditional writes")]
