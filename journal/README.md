@@ -95,6 +95,7 @@ Each area starts with its most important decision.
 - [archive-shards](archive-shards.md): Erasure coding against shared write-once objects
 - [wan-replication](wan-replication.md): One validator at a time fetches over the WAN, with a window, and its peers copy from it
 - [growth-with-age](growth-with-age.md): Checkpointed indexes, skipping entries on three denials, and what still grows
+- [slow-disk](slow-disk.md): Which syncs a burn waits for on a saturated or slow disk
 - [disk-writes](disk-writes.md): Direct I/O, frequent writes of the entry log, and recovery after a failed `fsync`
 - [log-snapshots](log-snapshots.md): An empty disk votes before it has the old records
 - [backup-and-audit](backup-and-audit.md): A backup ends with its own audit, and no signature stays unchecked
@@ -441,6 +442,11 @@ Each area starts with its most important decision.
 - [An unmounted archive directory was created again on the local disk](bug-unmounted-archive.md)
 - [A losing branch counted as copied while its holders were unreachable](bug-unreachable-branch-reads-as-copied.md)
 - [A fleet without a WAN had no second copy, and scrubbers on one host delayed its syncs](bug-unsafe-storage-defaults.md)
+- [An empty disk that heard no peer reported itself complete](bug-empty-log-reads-complete.md)
+- [An archive with truncated objects read as complete](bug-truncated-archive-reads-complete.md)
+- [One wrong bit in an archive's `group` object stopped a restore](bug-corrupt-group-stops-restore.md)
+- [Four defaults left too few copies, filled a disk or deleted an index](bug-remaining-storage-defaults.md)
+- [A center took a third of its load at 3 to 4 ms between validators](bug-send-window-of-only-origin.md)
 - [The first start after an upgrade took an empty mount point for the archive](bug-upgrade-marks-mount-point.md)
 - [An archive outage at the first start after an upgrade stopped anchors and commands](bug-upgrade-without-archive.md)
 - [Three limits of a validator that needed an operator or let one party take everything](bug-validator-limits.md)

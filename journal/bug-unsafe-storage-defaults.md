@@ -6,7 +6,7 @@
 
 **Fix.** A deployment with `--no-wan` needs `--archive`, or `--no-archive`. More than seven validators on one host share the scrub rate of seven.
 
-**Not changed.** With a WAN, the mirrors are the second copy, so a missing archive stays a warning; two alerts precede a full disk. The scrubber has no feedback from the sync latency.
+**Not changed.** With a WAN, a missing archive stayed a warning [until later](bug-remaining-storage-defaults.md). The scrubber has no feedback from the sync latency.
 
 **Cost.** A scrub pass of 42 validators on one host takes six times as long.
 

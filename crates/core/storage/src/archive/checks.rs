@@ -74,15 +74,22 @@ impl LogArchive {
         Ok(is_copy_damaged.then(|| self.describe_part_loss(part_number * PART_BYTES)))
     }
 
-    /// Returns whether this archive has a full copy or a shard of the part.
-    pub(crate) fn has_own_part(&self, part_number: u64) -> Result<bool, StorageError> {
-        Ok(self.probe_object(&get_part_name(part_number))? || self.probe_object(&get_shard_name(part_number))?)
+    /// Returns whether this archive has a shard of the part, or a full copy of it up to `end_offset` of the record stream. An
+    /// interrupted move leaves truncated objects, so it reads the last byte.
+    pub(crate) fn has_own_part(&self, part_number: u64, end_offset: u64) -> Result<bool, StorageError> {
+        let has_length = |name: String, length: u64| {
+            Ok(self.read_object(&name, Some(length - 1..length))?.is_some_and(|bytes| !bytes.is_empty()))
+        };
+        if has_length(get_part_name(part_number), PART_BYTES.min(end_offset - part_number * PART_BYTES))? {
+            return Ok(true);
+        }
+        self.get_group()?.map_or(Ok(false), |group| has_length(get_shard_name(part_number), group.get_shard_bytes()))
     }
 
     /// Writes a full copy of each part of `range` that only the other archives of the group hold.
     pub(crate) fn restore_own_parts(&self, range: Range<u64>) -> Result<(), StorageError> {
-        for part_number in self.list_group_parts(range)? {
-            if !self.has_own_part(part_number)?
+        for part_number in self.list_group_parts(range.clone())? {
+            if !self.has_own_part(part_number, range.end)?
                 && let part = self.read_part(part_number, 0..PART_BYTES)?
                 && !part.is_empty()
             {

@@ -63,20 +63,23 @@ impl LogArchive {
         if let Some(group) = group.get() {
             return Ok(group.as_ref());
         }
-        let mut stored_group = None;
-        if let Some(GroupObject { locations, own_index, .. }) = self.read_value(GROUP_NAME)? {
-            let locations = if new_locations.is_empty() { &locations } else { new_locations };
-            let open_member = |(index, location): (u32, &String)| {
-                if index == own_index {
-                    return Ok(self.objects.clone());
-                }
-                open_location(&resolve_location(self.objects.get_location(), location))
-            };
-            let members = (0..).zip(locations).map(open_member).collect::<Result<_, _>>();
-            let members =
-                members.map_err(|source| StorageError::Archive { path: self.get_path(GROUP_NAME), source })?;
-            stored_group = ArchiveGroup::new(members, Some(own_index as usize));
-        }
+        let (locations, own_index) = match self.read_value::<GroupObject>(GROUP_NAME) {
+            Ok(Some(stored)) if new_locations.is_empty() => (stored.locations, Some(stored.own_index as usize)),
+            Ok(Some(stored)) => (new_locations.clone(), Some(stored.own_index as usize)),
+            Ok(None) => (Vec::new(), None),
+            // The full copies and the shards of `new_locations` remain readable. An audit lists the object.
+            Err(StorageError::Corrupt { .. }) => (new_locations.clone(), None),
+            Err(error) => return Err(error),
+        };
+        let open_member = |(index, location): (usize, &String)| {
+            if Some(index) == own_index {
+                return Ok(self.objects.clone());
+            }
+            open_location(&resolve_location(self.objects.get_location(), location))
+        };
+        let members = locations.iter().enumerate().map(open_member).collect::<Result<_, _>>();
+        let members = members.map_err(|source| StorageError::Archive { path: self.get_path(GROUP_NAME), source })?;
+        let stored_group = ArchiveGroup::new(members, own_index);
         Ok(group.get_or_init(|| stored_group).as_ref())
     }
 

@@ -1,6 +1,6 @@
 //! Replaces the released parts of an archive by [shards](crate::shards), and rebuilds lost or corrupt shards.
 //!
-//! Each validator first writes its shard of a part, and deletes its full copy once a quorum of the group holds shards with the
+//! Each validator first writes its shard of a part, and deletes its full copy once the whole group holds shards, a quorum with the
 //! same header. It waits for no other archive before it writes, so the group needs no coordination.
 
 use super::format::{StreamKind, decode_records};
@@ -136,11 +136,11 @@ impl Sharder {
                 .map_or(Ok(true), |error| Err(self.archive.describe_failure(part_number, error)));
         };
         let peers = shards.read_peer_headers();
-        if peers.has_quorum(&header) {
+        if peers.replaces_full_copy(&header) {
             self.archive.delete_full_part(part_number)?;
         }
         // No tree covers signatures, so an honest copy can differ from the others. It then stays.
-        Ok(peers.has_quorum(&header) || peers.excludes_quorum(&header))
+        Ok(peers.replaces_full_copy(&header) || peers.excludes_quorum(&header))
     }
 
     fn check_shard(&self, part_number: u64) -> Result<(), StorageError> {
@@ -151,7 +151,7 @@ impl Sharder {
             Some(header) if peers.find_trusted_header().is_none_or(|trusted| trusted == header) => header.clone(),
             _ => self.write_shard(part_number, &mut shards, &peers, stored.clone())?,
         };
-        if peers.has_quorum(&header) {
+        if peers.replaces_full_copy(&header) {
             self.archive.delete_full_part(part_number)?;
         } else {
             self.check_full_part(part_number, &mut shards, &header)?;
@@ -159,7 +159,7 @@ impl Sharder {
         if stored == Some(header) { Ok(()) } else { Err(self.archive.describe_shard_loss(part_number)) }
     }
 
-    /// Checks the full copy that stays while the shards of `header` lack a quorum, if there is one.
+    /// Checks the full copy that stays while the shards of `header` do not replace it, if there is one.
     fn check_full_part(
         &self,
         part_number: u64,

@@ -36,7 +36,7 @@ impl ShardCode {
         (self.shard_count - 1) / 3
     }
 
-    /// The number of archives that must hold their shard before any of them deletes its full copy.
+    /// The number of archives that must hold shards with one header before any of them deletes its full copy.
     pub fn get_quorum_size(self) -> usize {
         self.shard_count - self.get_fault_count()
     }

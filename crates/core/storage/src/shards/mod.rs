@@ -60,6 +60,11 @@ impl ArchiveGroup {
         self.members.iter().map(|member| member.get_location())
     }
 
+    /// Returns the size of a shard's object.
+    pub(crate) fn get_shard_bytes(&self) -> u64 {
+        ShardCode { shard_count: self.members.len() }.locate_rows(&(0..ROW_COUNT)).end
+    }
+
     pub(crate) fn get_shards(&self, name: String, part_number: u64) -> PartShards<'_> {
         let code = ShardCode { shard_count: self.members.len() };
         PartShards { group: self, code, name, part_number, error: None, started_at: Instant::now() }
@@ -214,9 +219,11 @@ impl PeerHeaders {
         (self.count_holders(header) > self.code.get_fault_count()).then_some(header)
     }
 
-    /// Returns whether the shards of `own_header` rebuild the part even if every faulty archive drops its own.
-    pub fn has_quorum(&self, own_header: &ShardHeader) -> bool {
-        self.count_holders(own_header) + 1 >= self.code.get_quorum_size()
+    /// Returns whether the part survives as many lost archives without the own full copy as the code allows: every archive has
+    /// a shard, and a quorum has those of `own_header`. An archive with another header keeps its full copy.
+    pub fn replaces_full_copy(&self, own_header: &ShardHeader) -> bool {
+        self.headers.len() + 1 == self.code.shard_count
+            && self.count_holders(own_header) + 1 >= self.code.get_quorum_size()
     }
 
     /// Returns whether so many archives hold other headers that `own_header` can get no quorum.

@@ -119,13 +119,18 @@ fn store_seven_thirds_of_a_copy_and_serve_every_entry() {
 }
 
 #[test]
-fn keep_full_copies_until_five_archives_hold_their_shards() {
+fn keep_full_copies_until_all_archives_hold_their_shards() {
     let group = Group::create(|_, _| {});
     group.shard_parts(3..7);
     assert_eq!(group.list_full_holders(0).len(), 7);
     assert!((0..7).all(|index| group.has_all_bytes(index)));
-    group.shard_parts(2..7);
-    assert_eq!(group.list_full_holders(1), [0, 1]);
+    for first_index in [2, 1] {
+        group.shard_parts(first_index..7);
+        assert_eq!(group.scrub_shards(&mut group.open_sharder(6)), 0);
+        assert_eq!([0, 1].map(|part_number| group.list_full_holders(part_number).len()), [7, 7]);
+    }
+    group.shard_parts(0..7);
+    assert_eq!(group.list_full_holders(1), [0; 0]);
 }
 
 #[test]
@@ -252,4 +257,37 @@ fn find_an_absent_part_between_the_first_and_the_last_after_a_start() {
     assert_eq!(archiver.probe_released_parts().unwrap(), PartProbe::Complete);
     group.stores[1].delete_object("epoch-0/shard-00000001").unwrap();
     assert_eq!(group.open_archiver(1).probe_released_parts().unwrap(), PartProbe::Missing);
+}
+
+#[test]
+fn find_a_truncated_shard_or_full_copy_after_a_start() {
+    let group = Group::create_sharded();
+    let (log, store) = (&group.logs[1], &group.stores[1]);
+    let mut archiver = group.open_archiver(1);
+    run_steps(|| archiver.release_segment(&log.get_syncer(), 0)).unwrap();
+    let last_part_bytes = (log.get_reader().get_released_offset() - SHARDED_BYTES) as usize;
+    for (name, needed_bytes) in [("epoch-0/shard-00000001", None), ("epoch-0/records-00000002", Some(last_part_bytes))]
+    {
+        let object = store.read_object(name, None).unwrap().unwrap();
+        let needed_bytes = needed_bytes.unwrap_or(object.len());
+        for (length, expected) in
+            [(0, PartProbe::Missing), (needed_bytes - 1, PartProbe::Missing), (needed_bytes, PartProbe::Complete)]
+        {
+            let mut archiver = group.open_archiver(1);
+            store.write_object(name, object[..length].into()).unwrap();
+            assert_eq!(archiver.probe_released_parts().unwrap(), expected, "{name} has {length} bytes");
+            store.write_object(name, object.clone()).unwrap();
+        }
+    }
+}
+
+#[test]
+fn read_the_full_copies_of_an_archive_with_a_corrupt_group_object() {
+    let group = Group::create(|_, _| {});
+    group.shard_parts(0..1);
+    group.stores[0].objects.lock().get_mut("epoch-0/group").unwrap()[3] ^= 1;
+    let open_location = |location: &str| panic!("opened {location}");
+    let archive = LogArchive::new(group.stores[0].clone(), 0).with_stored_group(open_location, Vec::new());
+    assert!(archive.read_record_bytes(0..SHARDED_BYTES).unwrap() == group.bytes);
+    assert_eq!(archive.list_metadata_errors().unwrap().len(), 1);
 }

@@ -91,9 +91,10 @@ impl Archiver {
     }
 
     /// Checks that the archive has a full copy or its shard of each released part: of all once after the start, and then of
-    /// the first and the last, which an emptied archive lacks. An absent part starts a repair of the full copies.
+    /// the first and the last, which an emptied archive lacks. An absent or truncated part starts a repair of the full copies.
     pub fn probe_released_parts(&mut self) -> Result<PartProbe, StorageError> {
-        let part_count = self.reader.get_released_offset().div_ceil(PART_BYTES);
+        let released_offset = self.reader.get_released_offset();
+        let part_count = released_offset.div_ceil(PART_BYTES);
         if part_count == 0 {
             return Ok(PartProbe::Complete);
         }
@@ -103,7 +104,7 @@ impl Archiver {
         let end_count = part_count.min(self.probed_part_count + PROBE_BATCH_COUNT);
         let archive = &self.archive;
         let results = std::thread::scope(|scope| {
-            let start_probe = |part_number| scope.spawn(move || archive.has_own_part(part_number));
+            let start_probe = |part_number| scope.spawn(move || archive.has_own_part(part_number, released_offset));
             let probes =
                 Vec::from_iter((self.probed_part_count..end_count).chain([0, part_count - 1]).map(start_probe));
             Result::<Vec<_>, _>::from_iter(
