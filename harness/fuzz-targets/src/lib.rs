@@ -206,7 +206,10 @@ fn check_gateway_input(bytes: &[u8]) {
             let snapshot = update.clone().into_snapshot(&SAMPLES.fleet.genesis.create_snapshot());
             snapshot.head.header.height > 0 && SAMPLES.fleet.create_verifier().verify_snapshot(&snapshot).is_ok()
         }
-        ToGateway::CancellationsRepeated | ToGateway::HeadChunks(_) | ToGateway::Endorser(_) => false,
+        ToGateway::CancellationsRepeated
+        | ToGateway::HeadChunks(_)
+        | ToGateway::Endorser(_)
+        | ToGateway::MatchingAnchor(_) => false,
         ToGateway::Command(bundle) => bundle.verify(&SAMPLES.fleet.create_verifier(), &state).is_ok(),
         ToGateway::FinalEntries { record, leaves } => leaves.iter().any(|included| {
             let verifier = SAMPLES.fleet.create_verifier();

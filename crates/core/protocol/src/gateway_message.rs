@@ -27,6 +27,8 @@ pub enum ToGateway {
     /// They precede a [`Self::Head`] that lists them. It needs format 4.
     HeadChunks(Vec<StateChunk>),
     Endorser(FromEndorser),
+    /// An anchor certificate that the validator was shown is a prefix of the root's anchor. It needs format 5.
+    MatchingAnchor(Checkpoint),
 }
 
 impl ToGateway {

@@ -226,6 +226,7 @@ impl GatewayMachine for GatewayNode {
             ToGateway::Endorser(answer) => {
                 self.collector.handle_answer(now, self.relay.get_replica_mut(), (log, validator), answer)
             }
+            ToGateway::MatchingAnchor(checkpoint) => self.relay.handle_matching_anchor(log, validator, &checkpoint),
             ToGateway::PlanChange(signed) => self.relay.insert_plan_change(now, signed),
             ToGateway::Head(update) => self
                 .relay

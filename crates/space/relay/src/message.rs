@@ -2,8 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_command::courier;
-use orbital_protocol::AnchorCertificate;
 use orbital_protocol::codec::{self, DecodeError};
+use orbital_protocol::{AnchorCertificate, Checkpoint};
 
 pub const MESSAGE_FORMAT_VERSION: u8 = 2;
 
@@ -20,6 +20,8 @@ pub enum PassMessage {
     PrunedAnchors(Vec<AnchorCertificate>) = 6,
     /// It needs format 4.
     GuardedBriefing(courier::Briefing, courier::Barrier) = 7,
+    /// From a gateway: those of [`Self::PrunedAnchors`] that the validators have found on the root's branch. It needs format 5.
+    MatchingAnchors(Vec<Checkpoint>) = 8,
 }
 
 impl PassMessage {

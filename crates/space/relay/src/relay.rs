@@ -13,7 +13,7 @@ use orbital_contact_plan::ContactPlan;
 use orbital_link::{Event, MAX_MESSAGE_SIZE};
 use orbital_protocol::gateway::{LinkLayer, VersionMismatch};
 use orbital_protocol::*;
-use orbital_root::{BudgetState, Replica};
+use orbital_root::{BudgetState, Item, Message, Replica};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -193,6 +193,11 @@ impl Relay {
         std::mem::take(&mut self.protocols.pruned_anchors.received)
     }
 
+    /// On a gateway: takes a [`ToGateway::MatchingAnchor`].
+    pub fn handle_matching_anchor(&mut self, log: LogId, validator: ValidatorId, checkpoint: &Checkpoint) {
+        self.protocols.pruned_anchors.handle_match(log, validator, checkpoint);
+    }
+
     pub fn get_briefings(&self) -> &Briefings {
         &self.protocols.briefings
     }
@@ -265,7 +270,10 @@ impl Relay {
             self.protocols.pruned_anchors.record_answer(peer);
         }
         match message {
-            PassMessage::Root(message) => self.protocols.replica.handle_message(now, peer, message),
+            PassMessage::Root(message) => {
+                self.protocols.pruned_anchors.has_unsaved_anchor |= matches!(message, Message::Item(Item::Anchor(_)));
+                self.protocols.replica.handle_message(now, peer, message)
+            }
             PassMessage::Briefing(briefing) => self.handle_briefing(now, peer, briefing, None, is_fresh),
             PassMessage::GuardedBriefing(briefing, barrier) => {
                 self.handle_briefing(now, peer, briefing, Some(barrier), is_fresh);
@@ -273,7 +281,10 @@ impl Relay {
             PassMessage::PrunedAnchors(certificates) if self.setup.node.is_center() => {
                 self.protocols.pruned_anchors.handle_certificates(peer, certificates);
             }
-            PassMessage::PrunedAnchors(_) => {}
+            PassMessage::MatchingAnchors(checkpoints) if peer.is_center() => {
+                self.protocols.pruned_anchors.handle_confirmations(peer, &checkpoints, &self.root.registry);
+            }
+            PassMessage::PrunedAnchors(_) | PassMessage::MatchingAnchors(_) => {}
             PassMessage::Plan(message) => {
                 self.protocols.plans.follow_registry(&self.protocols.replica);
                 self.protocols.plans.handle_message(now, peer, message);
@@ -389,10 +400,14 @@ impl Relay {
         let is_recent = |time: MissionTime| (time..time.add_ms(COURIER_WRITE_INTERVAL_MS)).contains(&now);
         let courier = &mut self.protocols.courier;
         let is_due = !self.last_courier_write.is_some_and(is_recent) || courier.has_unsaved_blob();
-        if !is_due && !courier.has_unsaved_cancellation() {
-            return Vec::new();
-        }
         let mut writes = Vec::new();
+        if self.setup.node.is_satellite() && (is_due || self.protocols.pruned_anchors.has_unsaved_anchor) {
+            let record = self.protocols.pruned_anchors.take_record(&self.protocols.replica);
+            writes.extend(record.map(|record| Write::new(RecordName::Anchors, record)));
+        }
+        if !is_due && !courier.has_unsaved_cancellation() {
+            return writes;
+        }
         if self.stored_key_history != *courier.get_key_history() {
             self.stored_key_history = courier.get_key_history().clone();
             writes.push(Write::new(RecordName::PrincipalKeys, self.stored_key_history.clone()));
@@ -417,10 +432,6 @@ impl Relay {
             }
             let state = courier.take_state();
             writes.extend(state.map(|state| Write::with_version(RecordName::Courier, COURIER_RECORD_VERSION, state)));
-        }
-        if is_due && self.setup.node.is_satellite() {
-            let record = self.protocols.pruned_anchors.take_record(&self.protocols.replica);
-            writes.extend(record.map(|record| Write::new(RecordName::Anchors, record)));
         }
         writes
     }
@@ -609,9 +620,10 @@ impl Protocols {
     }
 
     fn poll_background_message(&mut self, now: MissionTime, peer: NodeId) -> Option<PassMessage> {
-        let has_wan = self.replica.get_final_state().registry.parameters.has_wan;
+        let registry = &self.replica.get_final_state().registry;
         (self.plans.poll_message(now, peer).map(PassMessage::Plan))
-            .or_else(|| self.pruned_anchors.poll_certificates(peer, has_wan).map(PassMessage::PrunedAnchors))
+            .or_else(|| self.pruned_anchors.poll_certificates(peer, registry).map(PassMessage::PrunedAnchors))
+            .or_else(|| self.pruned_anchors.poll_confirmations(peer, registry).map(PassMessage::MatchingAnchors))
     }
 }
 

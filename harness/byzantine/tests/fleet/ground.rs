@@ -83,7 +83,7 @@ impl Ground {
         let update = match message {
             FromGateway::Head(update) => update,
             FromGateway::FindOutcomes(commands) => return self.repeat_outcomes(&commands),
-            FromGateway::Certificate(certificate) => return self.certificates.push(certificate),
+            FromGateway::Certificate(certificate) => return self.compare_certificate(certificate),
             _ => return,
         };
         let snapshot = update.into_snapshot(&self.head);
@@ -114,6 +114,15 @@ impl Ground {
         if !self.unanchored_centers.contains(&center) && !matches!(request.entry, Entry::ChainHead(_)) {
             self.log_entry(now, center, request.entry);
         }
+    }
+
+    fn compare_certificate(&mut self, certificate: CheckpointCertificate) {
+        let checkpoint @ Checkpoint { log, size, .. } = *certificate.get_checkpoint();
+        let is_final = size <= self.head.state.get_log_size(log);
+        if is_final && Checkpoint::read(&self.logs[&log.center], log, size) == Ok(checkpoint) {
+            self.messages.push((log, ToGateway::MatchingAnchor(checkpoint)));
+        }
+        self.certificates.push(certificate);
     }
 
     fn repeat_outcomes(&mut self, commands: &[(NodeId, CommandId)]) {

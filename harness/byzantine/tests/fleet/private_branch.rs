@@ -129,20 +129,76 @@ fn report_anchor_of_other_branch_after_restarts_of_its_only_holder() {
     });
 }
 
-/// `disturb_satellite` runs while the anchor is pending there.
-fn assert_anchor_is_reported(disturb_satellite: impl Fn(&mut VirtualFleet)) {
-    let outage = MissionTime(12 * 60_000)..MissionTime(20 * HOUR_MS);
+#[test]
+fn report_anchor_of_other_branch_although_the_first_gateways_reach_no_validator() {
+    let (mut fleet, expected) = overtake_anchor(|_| {});
+    fleet.run_for(OUTAGE.end.get_ms_since(fleet.now) + 3 * HOUR_MS);
+    fleet.ground.certificates.clear();
+    fleet.run_for(2 * HOUR_MS);
+    assert!(fleet.ground.certificates.contains(&expected), "the satellite has not repeated the certificate");
+}
+
+#[test]
+fn stop_repeating_an_overtaken_anchor_of_the_final_branch() {
+    let mut fleet = start_fleet_with_outage();
+    fleet.ground.log_entry(fleet.now, LOG.center, Entry::OperatorAction { bytes: "first".into() });
+    fleet.run_for(OUTAGE.start.0);
+    fleet.ground.log_entry(fleet.now, LOG.center, Entry::OperatorAction { bytes: "second".into() });
+    fleet.run_for(OUTAGE.end.get_ms_since(fleet.now));
+    for is_sent in [true, false] {
+        fleet.ground.certificates.clear();
+        fleet.run_for(3 * HOUR_MS);
+        assert_eq!(!fleet.ground.certificates.is_empty(), is_sent);
+    }
+}
+
+#[test]
+fn report_anchor_after_its_only_holder_has_lost_power_in_the_pass_that_brought_it() {
+    let mut fleet = VirtualFleet::start();
+    fleet.run_for(1000);
+    let anchor = sign_first_branch(&fleet);
+    let message = orbital_root::Message::Item(orbital_root::Item::Anchor(Arc::new(anchor.clone())));
+    // Only the satellite's own record can bring the anchor to the ground.
+    CENTERS.into_iter().for_each(|center| fleet.stop_node(center));
+    fleet.send_message(CENTERS[0], TARGET, orbital_relay::PassMessage::Root(message));
+    fleet.run_for(1000);
+    fleet.stop_node(TARGET);
+    CENTERS.into_iter().chain([TARGET]).for_each(|node| fleet.start_node(node));
+    fleet.run_for(2 * HOUR_MS);
+    assert!(fleet.ground.certificates.contains(&CheckpointCertificate::Anchor(anchor.certificate)));
+}
+
+/// [`TARGET`] has no contact in this period, and the other satellites have none before it.
+const OUTAGE: std::ops::Range<MissionTime> = MissionTime(12 * 60_000)..MissionTime(20 * HOUR_MS);
+
+fn start_fleet_with_outage() -> VirtualFleet {
     let is_kept = |contact: &orbital_contact_plan::Contact| match [contact.sender, contact.receiver].contains(&TARGET) {
-        true => !outage.contains(&contact.start),
-        false => contact.start >= outage.start,
+        true => !OUTAGE.contains(&contact.start),
+        false => contact.start >= OUTAGE.start,
     };
-    let mut fleet = VirtualFleet::start_with(create_plan(120, is_kept), |_| {});
+    VirtualFleet::start_with(create_plan(120, is_kept), |_| {})
+}
+
+fn sign_first_branch(fleet: &VirtualFleet) -> Anchor {
     let mut branch = FillerLog::default();
     branch.append_leaf(TestFleet::create_leaf(fleet.now, Entry::OperatorAction { bytes: "first".into() }));
-    let anchor = fleet.keys.sign_anchor(&branch, LOG, 0, 1..=5);
+    fleet.keys.sign_anchor(&branch, LOG, 0, 1..=5)
+}
+
+fn assert_anchor_is_reported(disturb_satellite: impl Fn(&mut VirtualFleet)) {
+    let (mut fleet, expected) = overtake_anchor(disturb_satellite);
+    fleet.run_for(OUTAGE.end.get_ms_since(fleet.now) + 3 * HOUR_MS);
+    assert!(fleet.ground.certificates.contains(&expected), "no validator got the certificate");
+}
+
+/// Finalizes another branch than that of the returned anchor, which only [`TARGET`] holds. `disturb_satellite` runs while
+/// the anchor is pending there.
+fn overtake_anchor(disturb_satellite: impl Fn(&mut VirtualFleet)) -> (VirtualFleet, CheckpointCertificate) {
+    let mut fleet = start_fleet_with_outage();
+    let anchor = sign_first_branch(&fleet);
     fleet.ground.messages.push((LOG, ToGateway::Anchor(anchor.clone())));
     fleet.ground.discarding_gateways.extend(CENTERS);
-    fleet.run_for(outage.start.0 - 1000);
+    fleet.run_for(OUTAGE.start.0 - 1000);
     fleet.ground = crate::ground::Ground::new(&fleet.keys);
     for center in CENTERS {
         fleet.stop_node(center);
@@ -157,6 +213,5 @@ fn assert_anchor_is_reported(disturb_satellite: impl Fn(&mut VirtualFleet)) {
         disturb_satellite(&mut fleet);
         fleet.run_for(1000);
     }
-    fleet.run_for(outage.end.get_ms_since(fleet.now) + 3 * HOUR_MS);
-    assert!(fleet.ground.certificates.contains(&expected), "no validator got the certificate");
+    (fleet, expected)
 }

@@ -15,8 +15,17 @@ impl Finality {
         let checkpoint = *certificate.get_checkpoint();
         self.check_log(checkpoint.log)?;
         let is_matching = self.is_local_checkpoint(view, &checkpoint)?;
-        let is_missing_anchor =
-            matches!(certificate, CheckpointCertificate::Anchor(_)) && self.anchors.is_missing(checkpoint.size);
+        let is_anchor = matches!(certificate, CheckpointCertificate::Anchor(_));
+        let is_final =
+            self.branch_status == BranchStatus::Matching && checkpoint.size <= self.prover.log_state.get_size();
+        if is_anchor
+            && is_matching
+            && is_final
+            && self.prover.knowledge.snapshot.state.registry.get_format() >= FleetFormat::V5
+        {
+            self.effects.gateway_messages.push(ToGateway::MatchingAnchor(checkpoint));
+        }
+        let is_missing_anchor = is_anchor && self.anchors.is_missing(checkpoint.size);
         if is_matching && !is_missing_anchor || !is_matching && self.detector.is_held(&checkpoint) {
             return Ok(());
         }

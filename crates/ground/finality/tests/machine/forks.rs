@@ -57,6 +57,25 @@ fn detect_longer_branch_that_only_a_client_has_seen() {
 }
 
 #[test]
+fn confirm_only_an_anchor_that_the_root_has_covered_on_the_local_branch() {
+    let (mut winner, mut loser, _) = create_fork();
+    let fleet = winner.fleet.clone();
+    let [winning, losing] = [&winner, &loser].map(|branch| fleet.sign_anchor(&branch.log, LOG, 0, 1..=5).certificate);
+    let is_confirmed = |branch: &mut Branch, certificate: &AnchorCertificate| {
+        branch.gateway_messages.clear();
+        let shown = CheckpointCertificate::Anchor(certificate.clone());
+        branch.apply_input(|machine, log, _| machine.handle_certificate(log, shown.clone()));
+        branch.gateway_messages.contains(&ToGateway::MatchingAnchor(certificate.statement.checkpoint))
+    };
+    assert!(!is_confirmed(&mut winner, &winning), "confirmed an anchor beyond the final head");
+    [&mut winner, &mut loser].into_iter().for_each(|branch| _ = branch.commit_action(700, "load"));
+    let head = fleet.finalize_log(&fleet.genesis.create_snapshot(), &winner.log, LOG);
+    [&mut winner, &mut loser].into_iter().for_each(|branch| branch.receive_snapshot(&head));
+    assert!(is_confirmed(&mut winner, &winning));
+    assert!(!is_confirmed(&mut winner, &losing) && !is_confirmed(&mut loser, &losing));
+}
+
+#[test]
 fn keep_private_receipt_behind_public_receipts_while_catching_up() {
     let (mut lagging, mut private, _) = create_fork();
     private.commit_action(700, "load");
