@@ -99,11 +99,11 @@ pub fn count_phases(progress: &VoteProgress) -> usize {
 }
 
 /// Returns the satellites that have voted in the sweep that a command is in, and the number of sweeps that it still
-/// needs, including that one.
+/// needs, including that one. After a long outage of an endorser, the commit votes can be ahead of the witness votes.
 pub fn get_current_sweep(progress: &VoteProgress) -> (&[NodeId], usize) {
     if progress.is_final {
         (&[], 0)
-    } else if progress.has_witness_votes {
+    } else if progress.has_witness_votes && progress.witness_voters.len() >= progress.commit_voters.len() {
         (&progress.witness_voters, 1)
     } else if progress.is_prepared {
         (&progress.commit_voters, 1)
