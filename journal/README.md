@@ -19,6 +19,8 @@ Each area starts with its most important decision.
 - [root-deadlines](root-deadlines.md): Deadlines derived from the contact plan
 - [root-lock-rule](root-lock-rule.md): Two lock rules, compared and model-checked
 - [root-quotas](root-quotas.md): A share of the block window for each center
+- [endorser-outage](endorser-outage.md): After an endorser's return, gateways reported votes that prove nothing, so the planner cancelled the sweep that a storm needed
+- [simulated-mirrors](simulated-mirrors.md): `scenario run` has mirrors only if a center can fail, since they triple its cost
 - [endorsing-centers](endorsing-centers.md): Gateways collect the shares while the anchor is pending, so an absent endorser costs only the second phase
 - [tail-rulings](tail-rulings.md): Denials that list checkpoints, so that only an undecidable tail stays undecided
 - [witnessed-proofs](witnessed-proofs.md): What readers keep of witnessed blocks, and the waits with witness votes
