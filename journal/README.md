@@ -252,6 +252,7 @@ Each area starts with its most important decision.
 - [A carrier started a successor that another operator had cancelled](bug-one-way-carrier-starts-cancelled-successor.md)
 - [A status denied a run after an unplanned one-way pass](bug-one-way-pass-hides-run.md)
 - [Another operator's commands moved a backlog ahead of a timed command](bug-other-operator-promotes-backlog.md)
+- [A fork's only certificate was sent without an acknowledgement](bug-overtaken-anchor-is-not-acknowledged.md)
 - [A cancelled burn ran after a pause that began in the flight software](bug-pause-in-flight-software.md)
 - [A cancelled burn ran after a pause or a full disk](bug-pause-runs-cancelled-burn.md)
 - [A gateway that resumed after a full disk sent a cancelled burn](bug-paused-gateway-sends-cancelled-burn.md)
@@ -492,6 +493,7 @@ Each area starts with its most important decision.
 - [A repeated `governance submit` of an applied operation failed](bug-repeated-submit-fails.md)
 - [A repeated `submit` denied a pending operation](bug-repeated-submit.md)
 - [A restart made a center accept a revoked key again](bug-restart-forgets-relayed-revocation.md)
+- [A restarted endorser abstained for two sweeps](bug-restarted-endorser-abstains.md)
 - [A restarted gateway hid a pending operation from a retirement](bug-restarted-gateway-hides-operation.md)
 - [A postponed retirement delays a revocation](bug-retirement-delays-revocation.md)
 - [A planned retirement was reported as a fork](bug-retirement-reads-as-fork.md)
