@@ -419,6 +419,17 @@ fn start_on_time_after_a_wait_for_the_start_of_the_mission() {
 }
 
 #[test]
+fn tell_a_voting_key_from_a_new_one() {
+    let fixture = Fixture::new(0);
+    let config = fixture.read_config();
+    let setup = orbital_relay::driver::read_setup(SATELLITE, &config.node, &config.plan).unwrap();
+    let keys = [setup.signers[0].get_ed25519_key(), SecretKeys::generate().get_ed25519_key()];
+    let (_, records) = RecordDirectory::open(fixture.open_directory().unwrap()).unwrap();
+    let node = SatelliteNode::new(MissionTime::ZERO, setup, records);
+    assert_eq!(keys.map(|key| node.has_voted_with(key)), [true, false]);
+}
+
+#[test]
 fn refuse_to_start_from_a_fast_lock_and_change_no_record() {
     let fixture = Fixture::new(0);
     let mut config = fixture.read_config();

@@ -14,6 +14,28 @@ pub(crate) struct NextKey {
     signer: Option<Arc<dyn Signer>>,
 }
 
+/// The keys of `node.key` and `node.next_key` at the start. The operator can change both files and settings since.
+pub(crate) struct ConfiguredKeys(pub Vec<Arc<dyn Signer>>);
+
+impl ConfiguredKeys {
+    /// Returns whether `node.key` replaces `node.next_key` and not the reverse, so that it does not expire.
+    pub fn is_first_key_new(&self, has_voted: impl Fn(Ed25519PublicKey) -> bool) -> bool {
+        self.0.len() > 1 && !has_voted(self.0[0].get_ed25519_key())
+    }
+
+    /// Returns whether the next start may read `node.key` from another file, and so miss a generated key.
+    pub fn is_rotation_open(
+        &self,
+        settled_key: Option<Ed25519PublicKey>,
+        has_voted: impl Fn(Ed25519PublicKey) -> bool,
+    ) -> bool {
+        let [key, next_key] = &self.0[..] else { return false };
+        let next_key = next_key.get_ed25519_key();
+        let is_former_key = has_voted(next_key) && settled_key.is_some_and(|settled_key| settled_key != next_key);
+        key.get_ed25519_key() != next_key && !is_former_key
+    }
+}
+
 impl NextKey {
     pub fn open(files: &NodeFiles) -> anyhow::Result<Self> {
         let mut path = files.key.with_added_extension("next");
@@ -32,6 +54,10 @@ impl NextKey {
         if signers.len() > 1 {
             signers[0] = Arc::new(ExpiringSigner(signers[0].clone()));
         }
+    }
+
+    pub fn has_generated_key(&self) -> bool {
+        self.signer.is_some()
     }
 
     /// Generates the key unless it exists. Returns every key on the disk, with that one last.
@@ -87,6 +113,27 @@ mod tests {
         assert_eq!(list_flags_at_start(), [false]);
         assert_eq!(list_flags(&NextKey::open(&files).unwrap().provide_key().unwrap()), [true, false]);
         assert_eq!(list_flags_at_start(), [true, false]);
+    }
+
+    #[test]
+    fn follow_each_step_of_a_rotation_by_the_operator() {
+        let [old, new] = [(); 2].map(|()| Arc::new(SecretKeys::generate()) as Arc<dyn Signer>);
+        // The configured keys, the keys that have voted, and whether the first key is new and the rotation is open.
+        let cases: [(&[_], &[_], _); 6] = [
+            (&[&old], &[&old], (false, false)),
+            (&[&old, &new], &[&old], (false, true)),
+            (&[&old, &new], &[&old, &new], (false, true)),
+            (&[&new, &old], &[&old], (true, true)),
+            (&[&new, &new], &[&old], (true, false)),
+            (&[&new, &old], &[&old, &new], (false, false)),
+        ];
+        for (index, (signers, voting_signers, expected)) in cases.into_iter().enumerate() {
+            let configured = ConfiguredKeys(signers.iter().copied().cloned().collect());
+            let voting_keys = Vec::from_iter(voting_signers.iter().map(|signer| signer.get_ed25519_key()));
+            let has_voted = |key| voting_keys.contains(&key);
+            let is_open = configured.is_rotation_open(voting_keys.last().copied(), has_voted);
+            assert_eq!((configured.is_first_key_new(has_voted), is_open), expected, "case {index}");
+        }
     }
 
     #[test]

@@ -60,6 +60,14 @@ pub trait SatelliteMachine: RadioNode {
         None
     }
 
+    /// Returns whether a root-final committee has ever let this satellite vote with `key`.
+    fn has_voted_with(&self, _key: Ed25519PublicKey) -> bool {
+        true
+    }
+
+    /// Replaces the signers by others with the same keys.
+    fn set_signers(&mut self, _signers: Vec<Arc<dyn Signer>>) {}
+
     /// Runs the timers that are due and returns the effects of all input so far.
     fn poll_effects(&mut self, now: MissionTime) -> SatelliteEffects;
 
@@ -308,6 +316,16 @@ impl SatelliteMachine for SatelliteNode {
         self.relay
             .get_courier_mut()
             .record_next_key(command, &**signers.last().expect("signers has the generated key"));
+        self.relay.set_signers(signers);
+    }
+
+    fn has_voted_with(&self, key: Ed25519PublicKey) -> bool {
+        let setup = self.relay.get_setup();
+        let mut committees = self.relay.get_replica().get_snapshot().list_committees(&setup.genesis);
+        committees.any(|committee| committee.get_keys(setup.node).is_some_and(|keys| keys.ed25519 == key))
+    }
+
+    fn set_signers(&mut self, signers: Vec<Arc<dyn Signer>>) {
         self.relay.set_signers(signers);
     }
 

@@ -1,7 +1,7 @@
 //! The satellite's process driver.
 
 use crate::counter::{CounterDevice, require_counter};
-use crate::next_key::NextKey;
+use crate::next_key::{ConfiguredKeys, NextKey};
 use crate::{ExecutionRequest, ExecutionResult, FlightSoftware, SatelliteEffects, SatelliteMachine, SatelliteNode};
 use anyhow::{Context, ensure};
 use orbital_config::{SatelliteConfig, UptimeClock};
@@ -37,6 +37,7 @@ pub struct SatelliteProcess<Node, Software> {
     node: Node,
     flight_software: Software,
     next_key: NextKey,
+    configured_keys: ConfiguredKeys,
     /// Absent if the flight software has its own counter, or no counter is readable.
     counter_device: Option<CounterDevice>,
 }
@@ -53,6 +54,7 @@ impl<Node: SatelliteMachine, Software: FlightSoftware> SatelliteProcess<Node, So
         let mut setup = read_setup(config.satellite, &config.node, &config.plan)?;
         let (mut host, records) = Host::open(config.satellite, &config.node, &config.radio, directory)?;
         let next_key = NextKey::open(&config.node)?;
+        let configured_keys = ConfiguredKeys(setup.signers.clone());
         next_key.extend_signers(&mut setup.signers);
         let mut counter_device = None;
         let counter = match flight_software.read_counter() {
@@ -70,6 +72,9 @@ impl<Node: SatelliteMachine, Software: FlightSoftware> SatelliteProcess<Node, So
         }
         let uptime = UptimeClock::start(host.clock);
         let mut node = create_node(uptime.get_start_time(), setup, records);
+        if !next_key.has_generated_key() && configured_keys.is_first_key_new(|key| node.has_voted_with(key)) {
+            node.set_signers(configured_keys.0.clone());
+        }
         // Every satellite of a stopped fleet can have one, and the root halts if they all rejoin.
         ensure!(
             !node.has_fast_lock(),
@@ -80,7 +85,16 @@ impl<Node: SatelliteMachine, Software: FlightSoftware> SatelliteProcess<Node, So
         host.records.open_successors(node.list_unreadable_records())?;
         node.set_past_executions(flight_software.list_past_executions());
         tracing::info!(satellite = %config.satellite, "started");
-        Ok(Self { host, uptime, last_poll_uptime_ms: 0, node, flight_software, next_key, counter_device })
+        Ok(Self {
+            host,
+            uptime,
+            last_poll_uptime_ms: 0,
+            node,
+            flight_software,
+            next_key,
+            configured_keys,
+            counter_device,
+        })
     }
 
     /// Applies the node's effects, then waits for input or its next deadline. After an error the process must end.
@@ -150,6 +164,10 @@ impl<Node: SatelliteMachine, Software: FlightSoftware> SatelliteProcess<Node, So
     }
 
     fn generate_key(&mut self, command: CommandId) -> ExecutionResult {
+        if self.configured_keys.is_rotation_open(self.node.get_settled_key(), |key| self.node.has_voted_with(key)) {
+            tracing::error!(%command, "cannot generate a key during a rotation by node.next_key; finish that, and restart");
+            return ExecutionResult::Failed;
+        }
         self.promote_next_key();
         match self.next_key.provide_key() {
             Ok(signers) => {
