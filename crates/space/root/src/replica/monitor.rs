@@ -212,8 +212,9 @@ impl Replica {
         let has_hidden_lock =
             locks.iter().any(|lock| !self.tree.is_on_tip_chain(lock)) || self.find_refused_block().is_some();
         let expectation = if has_hidden_lock { Expectation::JustifiedBlock } else { Expectation::Finality };
-        let finality_wait =
-            self.tree.get_tip_chain().first().map(|node| (expectation, node.arrival.max(monitor.last_final)));
+        // The clock can have stepped back over a block's arrival.
+        let get_start = |arrival| if arrival > self.now { monitor.last_final } else { monitor.last_final.max(arrival) };
+        let finality_wait = self.tree.get_tip_chain().first().map(|node| (expectation, get_start(node.arrival)));
         block_wait
             .into_iter()
             .chain(finality_wait)

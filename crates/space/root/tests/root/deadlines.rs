@@ -108,6 +108,17 @@ fn complain_on_time_about_an_anchor_that_arrived_under_a_wrong_clock() {
     assert_eq!(measure_complaint_hours(&forge, replica, |_| Vec::new()), Some(measure_control_hours(&forge, 1) - 1));
 }
 
+#[test]
+fn complain_on_time_about_a_block_that_arrived_under_a_wrong_clock() {
+    let forge = Forge::create_small(LockRule::Unlock);
+    let mut replica = forge.start_voter(StoredState::Provisioned);
+    replica.set_tuning(Tuning { fixed_timeout_ms: Some(10 * HOUR_MS), ..Tuning::default() });
+    let block = forge.build_child(&forge.get_genesis_block(), 1, 0);
+    replica.handle_message(MissionTime(1000 * HOUR_MS), PEER, forge.sign_block(&block, None));
+    replica.handle_timeout(MissionTime::ZERO);
+    assert_eq!(measure_complaint_hours(&forge, replica, |_| Vec::new()), Some(10));
+}
+
 /// Returns the hours until center 1002 is anchored by a proposer that omits it, and the highest view.
 /// The `byzantine_count` highest satellites vote, and never complain. Satellite 31 is the proposer.
 fn measure_censorship(byzantine_count: u16, has_merged_anchors: bool) -> (Option<u64>, View) {
