@@ -199,6 +199,7 @@ Each area starts with its most important decision.
 - [A backlog that was due within 12 hours preceded an urgent command](bug-backlog-precedes-urgent-command.md)
 - [A target discarded every command of a pass, behind a cancellation that it had already applied](bug-barrier-misses-ended-cancellation.md)
 - [An image could fill a satellite's disk for good](bug-blob-fills-disk.md)
+- [A block that arrived under a fast clock stopped the finality deadline](bug-block-from-future-stops-deadline.md)
 - [Blocked commands filled the gate's reserve, and holds came too late](bug-blocked-commands-fill-gate-reserve.md)
 - [A burn overtook its cancellation in a pass that was cut](bug-burn-overtakes-cancellation.md)
 - [A campaign that Python refused for a conflict was released in part](bug-campaign-approved-in-part.md)
@@ -479,6 +480,7 @@ Each area starts with its most important decision.
 - [An operation that exceeded a pass halted the root and all commands](bug-message-exceeds-pass.md)
 - [Mirrors kept a dead center's pending operations to themselves](bug-mirror-withholds-pending-operations.md)
 - [Without a WAN, a replacement of the governance keys lost revocations](bug-new-governance-keys-lose-operations.md)
+- [An operation overtook an earlier one that the proposer had postponed](bug-operation-overtakes-postponed-one.md)
 - [An operation made a voided burn valid again without consent](bug-operation-revives-command.md)
 - [`--override-locks` did not resume the root](bug-override-ends-with-certificate.md)
 - [The upgrade could not load the satellite image](bug-oversized-satellite-image.md)
@@ -502,6 +504,7 @@ Each area starts with its most important decision.
 - [A gateway that returned flooded its passes for six hours](bug-returning-gateway-floods.md)
 - [Revoking a principal by name revoked its successor](bug-revocation-hits-successor.md)
 - [The root halts after `block_window` is lowered during a backlog](bug-root-halts-on-slow-uplinks.md)
+- [A satellite's rotation by `node.next_key` never ended, or lost a later key](bug-rotation-by-next-key.md)
 - [A rotation could reopen a center whose retirement was in an unread log](bug-rotation-ignores-unread-retirement.md)
 - [A satellite dropped the only anchor of a fork's first branch](bug-satellite-drops-forked-anchor.md)
 - [The sequencer stalled after lost disks, and in term 65,536](bug-sequencer-stalls.md)

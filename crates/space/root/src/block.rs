@@ -192,14 +192,27 @@ impl Block {
         let mut state = parent.begin_child();
         let mut items: Vec<Item> = Vec::new();
         let mut byte_count = codec::get_encoded_size(&items);
+        // A later operation can depend on one that exceeds this block or that its claims hold back, or invalidate its signatures.
+        let mut is_operation_postponed = false;
+        let may_overtake = |operation: &GovernanceOperation| operation.is_urgent() && !operation.is_taken_last();
         for item in candidates {
             if state.registry.committee.epoch != parent.id.committee_epoch {
                 break;
             }
             let next_byte_count = byte_count + codec::get_encoded_size(&item);
-            if next_byte_count <= MAX_BODY_BYTES && item.apply(context, &mut state, |_| true).is_ok() {
-                byte_count = next_byte_count;
-                items.push(item);
+            let operation = item.as_operation();
+            if is_operation_postponed && operation.is_some_and(|operation| !may_overtake(operation)) {
+                continue;
+            }
+            match (next_byte_count <= MAX_BODY_BYTES).then(|| item.apply(context, &mut state, |_| true)) {
+                Some(Ok(())) => {
+                    byte_count = next_byte_count;
+                    items.push(item);
+                }
+                None | Some(Err(StateError::Dispute(DisputeError::CommitteeChange(_)))) => {
+                    is_operation_postponed |= operation.is_some();
+                }
+                Some(Err(_)) => {}
             }
         }
         let header = parent.create_child_header(view, &items, &state);

@@ -44,6 +44,13 @@ impl Item {
         if let Self::Anchor(anchor) = self { Some(anchor) } else { None }
     }
 
+    pub(crate) fn as_operation(&self) -> Option<&GovernanceOperation> {
+        match self {
+            Self::Governance(signed) | Self::ConfirmedGovernance(signed, _) => Some(&signed.operation),
+            _ => None,
+        }
+    }
+
     pub fn as_endorsement(&self) -> Option<&Endorsement> {
         if let Self::Endorsement(endorsement) = self { Some(endorsement) } else { None }
     }

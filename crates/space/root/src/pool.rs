@@ -128,12 +128,18 @@ impl Pool {
             Item::Governance(signed) if signed.operation.is_taken_last() => 2,
             _ => 1,
         });
+        let mut awaits_dispute = false;
         for (key, (item, _)) in items {
             if matches!(key, ItemKey::Resolution { log, .. } if self.withheld_logs.contains(log)) {
                 self.blocked_keys.push(*key);
                 continue;
             }
             let state = state.get_or_insert_with(|| tip.state.clone());
+            // The operation can depend on the one that waits, as the retirement of a satellite does on its launch.
+            if awaits_dispute && operations::is_refused(context, state, item) {
+                self.blocked_keys.push(*key);
+                continue;
+            }
             let result = match item {
                 Item::Governance(signed) => {
                     let has_signed = |subject, voter| self.readiness.has_signature(subject, voter);
@@ -141,6 +147,7 @@ impl Pool {
                 }
                 _ => item.apply(context, state, |_| true),
             };
+            awaits_dispute |= matches!(result, Err(StateError::Dispute(DisputeError::CommitteeChange(_))));
             match result {
                 Ok(()) => self.applicable_keys.push(*key),
                 Err(error) if is_temporary(&error) => self.blocked_keys.push(*key),

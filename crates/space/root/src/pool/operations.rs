@@ -1,7 +1,7 @@
-//! The quotas of pending governance operations.
+//! The quotas and the order of pending governance operations.
 
 use super::Pool;
-use crate::item::ItemKey;
+use crate::{Item, item::ItemKey};
 use orbital_protocol::*;
 use std::collections::BTreeMap;
 
@@ -27,6 +27,12 @@ impl OperationKind {
     fn get_max_count(self) -> usize {
         if self == Self::Urgent { MAX_URGENT_GOVERNANCE_COUNT } else { MAX_GOVERNANCE_COUNT }
     }
+}
+
+/// Returns whether a child of a block with `state` would record `item` as a refused operation. An urgent one never counts.
+pub(super) fn is_refused(context: &CryptoContext, state: &RootState, item: &Item) -> bool {
+    let operation = item.as_operation().filter(|operation| !operation.is_urgent());
+    operation.is_some_and(|operation| operation.compute_next_state(&*context.scheme, state).is_err())
 }
 
 impl Pool {

@@ -113,6 +113,23 @@ fn keep_the_parts_of_a_message_across_a_jump() {
 }
 
 #[test]
+fn propose_new_governance_keys_after_every_operation_that_exceeds_the_block() {
+    let forge = Forge::new(&FleetSpec::new(4, 3));
+    let mut gateway = forge.start_node(GATEWAYS[0], StoredState::Provisioned);
+    let keys = GovernanceKeys { threshold: 1, keys: vec![forge.create_signer(NodeId(99)).get_ed25519_key()] };
+    let replacement = forge.fleet.sign_queued_governance(0, 9, vec![GovernanceAction::SetGovernanceKeys { keys }]);
+    let operations = (1..=8).map(|time| create_large_operation(&forge, time));
+    for item in operations.chain([Item::Governance(replacement.into())]) {
+        assert!(gateway.submit_item(MissionTime::ZERO, item));
+    }
+    let context = &forge.fleet.context;
+    let block = Block::build(context, gateway.get_tip(), gateway.get_view(), gateway.list_pending_items());
+    let state = block.execute(context, gateway.get_tip(), |_| true).unwrap().1;
+    assert!(block.items.len() < 8, "the operations must exceed a block");
+    assert_eq!(state.registry.governance_keys, forge.genesis.registry.governance_keys);
+}
+
+#[test]
 fn propose_large_operations_in_separate_blocks_before_format_5() {
     for (format, expected_item_count) in [(FleetFormat::V4, 1), (FleetFormat::V5, 3)] {
         let forge = Forge::new(&FleetSpec { format, ..FleetSpec::new(4, 3) });
