@@ -12,7 +12,7 @@ use crate::{
     summary::Knowledge,
 };
 use orbital_protocol::*;
-use std::sync::Arc;
+use std::{cmp::Ordering, sync::Arc};
 
 impl Replica {
     pub(super) fn advance_readiness(&mut self) {
@@ -50,8 +50,10 @@ impl Replica {
 
     pub(super) fn receive_readiness(&mut self, ReadinessBatch { readiness, signatures }: &ReadinessBatch) -> Outcome {
         check_batch_size(signatures.len())?;
-        if let Err(verdict) = self.check_epoch(readiness.committee_epoch) {
-            return Ok(verdict);
+        match readiness.committee_epoch.cmp(&self.get_committee().epoch) {
+            Ordering::Less => return Ok(Verdict::Ignored),
+            Ordering::Greater => return Ok(Verdict::Deferred),
+            Ordering::Equal => {}
         }
         let subject = readiness.subject;
         let mut signatures = signatures.clone();
@@ -86,7 +88,7 @@ impl Replica {
             }
             let missing = signatures.iter().filter(|(signer, _)| !peer.readiness.contains(&(subject, **signer)));
             let signatures = collect_batch(missing.map(|(signer, signature)| (*signer, *signature)))?;
-            let readiness = Readiness { committee_epoch: self.get_epoch(), subject };
+            let readiness = Readiness { committee_epoch: self.get_committee().epoch, subject };
             Some(Message::Readiness(ReadinessBatch { readiness, signatures }))
         })
     }
@@ -128,7 +130,8 @@ impl Replica {
     }
 
     fn sign_readiness(&mut self, subject: ReadinessSubject, signer: &dyn Signer) {
-        let signature = self.context.sign_bls(signer, &Readiness { committee_epoch: self.get_epoch(), subject });
+        let signature =
+            self.context.sign_bls(signer, &Readiness { committee_epoch: self.get_committee().epoch, subject });
         self.insert_readiness(subject, vec![(self.config.node, signature)]);
     }
 
