@@ -197,13 +197,10 @@ impl Simulation {
     /// of such a block can hold claims, so the readmitted satellites refuse them all.
     pub fn has_adopted_lock_beyond_committee_change(&self, readmission: &ReadmissionPlan) -> bool {
         let relays = self.context.scenario.fleet.get_centers().filter_map(|center| self.get_relay(center));
-        let mut blocks = relays.flat_map(|relay| {
-            let final_epoch = relay.get_root_state().registry.committee.epoch;
-            relay.get_replica().list_tip_chain().map(move |(block, _)| (block, final_epoch))
-        });
-        let Some((base, final_epoch)) = blocks.find(|(block, _)| block.id == readmission.base) else { return false };
+        let mut blocks = relays.flat_map(|relay| relay.get_replica().list_tip_chain());
+        let Some((base, _)) = blocks.find(|(block, _)| block.id == readmission.base) else { return false };
         let mut checkpoints = readmission.locked_anchors.iter().map(|anchor| anchor.statement.checkpoint);
-        base.state.registry.committee.epoch > final_epoch
+        base.state.registry.committee.epoch > base.id.committee_epoch
             && checkpoints.any(|Checkpoint { log, size, .. }| {
                 base.state.get_active_validators(log).is_some() && size > base.state.get_log_size(log)
             })

@@ -53,10 +53,7 @@ pub async fn draft_readmission(
     let verifier =
         RootVerifier::new(client.get_session().get_genesis(), client.get_session().get_context().scheme.clone());
     let mut plan = orbital_root::plan_readmission(&verifier, &head, &reports)?;
-    ensure!(
-        plan.base.committee_epoch == registry.committee.get_base_epoch(),
-        "the committee has just changed; draft again"
-    );
+    ensure!(plan.base.committee_epoch == registry.committee.epoch, "the committee has just changed; draft again");
     let has_witness_votes = registry.committee.has_witness_votes();
     ensure!(
         has_witness_votes || !overrides_locks,

@@ -180,7 +180,7 @@ impl Client {
         }
         for anchor in expect_response!(channel, Request::GetWitnessedAnchors { known_sizes }, WitnessedAnchors) {
             // The validator may have learned of a new committee between the two requests.
-            if anchor.proof.head.get_signing_epoch() <= committee.epoch {
+            if anchor.proof.head.header.committee_epoch <= committee.epoch {
                 self.get_trust().accept_witnessed_anchor(anchor)?;
             }
         }

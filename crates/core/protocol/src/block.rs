@@ -1,7 +1,6 @@
 //! Root block headers and identifiers.
 
 use crate::{codec::hash_value, derive::*, *};
-use borsh::io;
 use std::fmt;
 
 /// Ordered by term, then rank. Rank 0 is the sequencer; rank `r` is a single proposer.
@@ -39,10 +38,10 @@ impl BlockId {
     }
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct BlockHeader {
-    /// The [`Committee::get_base_epoch`] of the committee that votes on this block.
+    /// The committee that votes on this block.
     pub committee_epoch: u32,
     pub view: View,
     pub height: u64,
@@ -50,16 +49,11 @@ pub struct BlockHeader {
     pub body_hash: Hash,
     /// The state after this block.
     pub state: StateDigest,
-    #[serde(default, skip_serializing_if = "extension::is_default")]
-    pub voters: BlockVoters,
 }
 
 impl BlockHeader {
     pub fn compute_content_hash(&self) -> Hash {
-        if extension::is_default(&self.voters) {
-            return hash_value("orbital/1/block-content", &(self.body_hash, self.state));
-        }
-        hash_value("orbital/1/joint-block-content", &(self.body_hash, self.state, &self.voters))
+        hash_value("orbital/1/block-content", &(self.body_hash, self.state))
     }
 
     pub fn compute_id(&self) -> BlockId {
@@ -69,23 +63,6 @@ impl BlockHeader {
     /// Orders final heads. The epoch comes first, since a committee's last empty blocks never join the chain.
     pub fn get_position(&self) -> (u32, u64) {
         (self.committee_epoch, self.height)
-    }
-}
-
-impl BorshSerialize for BlockHeader {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { committee_epoch, view, height, parent_hash, body_hash, state, voters } = self;
-        write_extension(voters, writer)?;
-        BorshSerialize::serialize(&(committee_epoch, view, height, parent_hash, body_hash, state), writer)
-    }
-}
-
-impl BorshDeserialize for BlockHeader {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (voters, mut reader) = read_extension(reader, "block header")?;
-        let (committee_epoch, view, height, parent_hash, body_hash, state) =
-            BorshDeserialize::deserialize_reader(&mut reader)?;
-        Ok(Self { committee_epoch, view, height, parent_hash, body_hash, state, voters })
     }
 }
 

@@ -82,6 +82,6 @@ fn update_positions<Key: Ord + Copy, Value: PartialEq>(
 impl RootState {
     /// Orders final states. Unlike a header's position, it is the same for all heads that finalize one committee change.
     pub fn get_position(&self) -> HeadPosition {
-        (self.registry.committee.get_base_epoch(), self.get_height())
+        (self.registry.committee.epoch, self.get_height())
     }
 }

@@ -146,8 +146,6 @@ pub struct Committee {
     pub candidates: Vec<Satellite>,
     /// How many more than a third of the members may be Byzantine, because the candidates may be the honest ones.
     pub excess_fault_count: u16,
-    /// Present if a joint change has installed the committee.
-    pub origin: Option<JointOrigin>,
 }
 
 impl Statement for Committee {
@@ -156,7 +154,7 @@ impl Statement for Committee {
 
 impl Committee {
     pub fn new(epoch: u32, finality: FinalityMode, members: Vec<Satellite>) -> Self {
-        Self { epoch, finality, members, candidates: Vec::new(), excess_fault_count: 0, origin: None }
+        Self { epoch, finality, members, candidates: Vec::new(), excess_fault_count: 0 }
     }
 
     /// Returns whether the fleet saves bytes and work at some cost in waits. With up to 64 voters, it takes about 15 kB of a
@@ -246,8 +244,6 @@ struct CommitteeJson {
     candidates: Vec<Satellite>,
     #[serde(default, skip_serializing_if = "extension::is_default")]
     excess_fault_count: u16,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    origin: Option<JointOrigin>,
 }
 
 impl From<Committee> for CommitteeJson {
@@ -260,7 +256,6 @@ impl From<Committee> for CommitteeJson {
             members: committee.members,
             candidates: committee.candidates,
             excess_fault_count: committee.excess_fault_count,
-            origin: committee.origin,
         }
     }
 }
@@ -276,15 +271,12 @@ impl TryFrom<CommitteeJson> for Committee {
             (true, FastQuorum::Off, true) => FinalityMode::Endorsed,
             (true, ..) => return Err("a committee with has_witness_votes must have no fast_quorum"),
         };
-        let CommitteeJson { epoch, members, candidates, excess_fault_count, origin, .. } = json;
-        if origin.is_some() && finality != FinalityMode::Endorsed {
-            return Err("a committee with an origin must have has_endorsers");
-        }
-        Ok(Self { epoch, finality, members, candidates, excess_fault_count, origin })
+        let CommitteeJson { epoch, members, candidates, excess_fault_count, .. } = json;
+        Ok(Self { epoch, finality, members, candidates, excess_fault_count })
     }
 }
 
-/// With two phases and no candidate the encoding is that of the first format. Another mode and the origin precede the member count,
+/// With two phases and no candidate the encoding is that of the first format. Another mode precedes the member count,
 /// and the candidates precede the epoch, each after [`EXTENSION_MARKER`], which neither of those ever equals.
 impl BorshSerialize for Committee {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
@@ -292,8 +284,9 @@ impl BorshSerialize for Committee {
             BorshSerialize::serialize(&(EXTENSION_MARKER, &self.candidates, self.excess_fault_count), writer)?;
         }
         BorshSerialize::serialize(&self.epoch, writer)?;
-        write_extension(&self.finality, writer)?;
-        write_extension(&self.origin, writer)?;
+        if self.finality != FinalityMode::TwoPhase {
+            BorshSerialize::serialize(&(EXTENSION_MARKER, self.finality), writer)?;
+        }
         BorshSerialize::serialize(&self.members, writer)
     }
 }
@@ -303,8 +296,7 @@ impl BorshDeserialize for Committee {
         let ((candidates, excess_fault_count), mut reader) = extension::read_extension(reader, "committee")?;
         let epoch = u32::deserialize_reader(&mut reader)?;
         let (finality, mut reader) = extension::read_extension(&mut reader, "committee")?;
-        let (origin, mut reader) = extension::read_extension(&mut reader, "committee")?;
         let members = BorshDeserialize::deserialize_reader(&mut reader)?;
-        Ok(Self { epoch, finality, members, candidates, excess_fault_count, origin })
+        Ok(Self { epoch, finality, members, candidates, excess_fault_count })
     }
 }

@@ -94,7 +94,7 @@ pub struct ResolutionRequest {
 impl ResolutionRequest {
     /// The request for a closed log lists one claim and one lock per satellite, and some of their cosigned checkpoints.
     pub fn get_max_claim_count(committee: &Committee) -> usize {
-        2 * committee.count_lock_holders() + MAX_COSIGNED_COUNT
+        2 * committee.members.len() + MAX_COSIGNED_COUNT
     }
 
     /// Links the claims that lie on the branch in `source`. Returns `None` if there is none. Verifies no signature.
@@ -182,7 +182,7 @@ impl RootState {
         if !state.status.is_active() {
             return Err(StateError::EpochClosed(*log));
         }
-        let member_count = committee.count_lock_holders();
+        let member_count = committee.members.len();
         if !(1..=member_count).contains(&certificates.len()) {
             return Err(DisputeError::InvalidClaimCount { claim_count: certificates.len(), member_count }.into());
         }

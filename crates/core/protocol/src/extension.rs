@@ -91,17 +91,9 @@ pub(crate) fn is_default<T: Default + PartialEq>(value: &T) -> bool {
     *value == T::default()
 }
 
-/// Writes [`EXTENSION_MARKER`] and `extension`, unless that has its default value.
-pub fn write_extension<T: BorshSerialize + Default + PartialEq>(
-    extension: &T,
-    writer: &mut impl io::Write,
-) -> io::Result<()> {
-    if is_default(extension) { Ok(()) } else { BorshSerialize::serialize(&(EXTENSION_MARKER, extension), writer) }
-}
-
 /// Reads the value that follows [`EXTENSION_MARKER`], or returns the default if `reader` does not start with the marker.
 /// Also returns the rest of the input. `owner` names the enclosing type in an error.
-pub fn read_extension<T: BorshDeserialize + Default + PartialEq>(
+pub(crate) fn read_extension<T: BorshDeserialize + Default + PartialEq>(
     reader: &mut impl io::Read,
     owner: &'static str,
 ) -> io::Result<(T, impl io::Read)> {
@@ -136,7 +128,9 @@ impl BorshSerialize for Registry {
             parameters,
             extensions,
         } = self;
-        write_extension(extensions, writer)?;
+        if !is_default(extensions) {
+            BorshSerialize::serialize(&(EXTENSION_MARKER, extensions), writer)?;
+        }
         BorshSerialize::serialize(&(committee, centers, principals, hazard_table, contact_plan, proposers), writer)?;
         BorshSerialize::serialize(&(governance_keys, governance_sequence, parameters), writer)
     }

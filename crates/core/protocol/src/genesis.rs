@@ -95,7 +95,6 @@ impl Genesis {
             parent_hash: Hash::default(),
             body_hash: self.compute_hash(),
             state: state.compute_digest(),
-            voters: BlockVoters::default(),
         };
         RootSnapshot::new(Vec::new(), CertifiedHeader { header, certificate: None }, state)
     }

@@ -319,7 +319,7 @@ impl Draft {
             return Err(GovernanceError::TooFewVoters { voter_count: committee.members.len(), byzantine_count });
         }
         if committee != *registry.committee {
-            registry.committee = Hashed::new(Committee { epoch: committee.epoch + 1, origin: None, ..committee });
+            registry.committee = Hashed::new(Committee { epoch: committee.epoch + 1, ..committee });
         }
         if state.registry.get_format() >= FleetFormat::V4 {
             registry.keep_last_principals(&state.registry.principals);

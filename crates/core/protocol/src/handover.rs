@@ -35,7 +35,7 @@ impl Handover {
 
     /// Returns the epoch of the next committee.
     pub fn get_next_epoch(&self) -> u32 {
-        self.head.get_signing_epoch().saturating_add(1)
+        self.head.header.committee_epoch.saturating_add(1)
     }
 
     /// Returns the successor of `committee`, if it is the one that the header names. No signature is verified.
@@ -52,25 +52,6 @@ impl Handover {
 }
 
 impl RootSnapshot {
-    /// Returns how many of the handovers every final head at `position` is known to have.
-    pub fn count_handovers_at(&self, position: HeadPosition) -> usize {
-        self.handovers.partition_point(|Handover { head, .. }| {
-            head.header.committee_epoch < position.0 || (head.is_joint() && head.header.get_position() <= position)
-        })
-    }
-
-    /// Returns the committee of `epoch`, unless this head precedes it.
-    pub fn find_committee(&self, verifier: &RootVerifier, epoch: u32) -> Option<Hashed<Committee>> {
-        let current = &self.state.registry.committee;
-        if epoch >= current.epoch {
-            return (epoch == current.epoch).then(|| current.clone());
-        }
-        if verifier.get_committee(epoch).is_err() {
-            verifier.verify_handovers(&self.handovers).ok()?;
-        }
-        verifier.get_committee(epoch).ok()
-    }
-
     /// Rebuilds every committee since genesis, the first one first. It ends early unless the snapshot is valid.
     pub fn list_committees(&self, genesis: &Genesis) -> impl Iterator<Item = Hashed<Committee>> {
         self.list_committees_from(genesis.registry.committee.clone())
@@ -94,12 +75,12 @@ impl EntryProof {
 
     /// Returns whether the proof has the handovers to its committee, or `head` does.
     pub fn is_committee_known(&self, head: &RootSnapshot) -> bool {
-        self.handovers.len().max(head.handovers.len()) >= self.root_record.head.get_signing_epoch() as usize
+        self.handovers.len().max(head.handovers.len()) >= self.root_record.head.header.committee_epoch as usize
     }
 
     /// Adds the omitted handovers, as far as `head` has them.
     pub fn restore_handovers(&mut self, head: &RootSnapshot) {
-        let needed = head.handovers.iter().take(self.root_record.head.get_signing_epoch() as usize);
+        let needed = head.handovers.iter().take(self.root_record.head.header.committee_epoch as usize);
         self.handovers.extend(needed.skip(self.handovers.len()).cloned());
     }
 }

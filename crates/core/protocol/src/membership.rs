@@ -385,7 +385,7 @@ impl RootState {
     }
 
     fn admit_signers(&mut self, epoch: u32, signers: &[Satellite]) {
-        let mut committee = Committee { epoch, origin: None, ..Committee::clone(&self.registry.committee) };
+        let mut committee = Committee { epoch, ..Committee::clone(&self.registry.committee) };
         committee.admit_candidates(signers);
         assert!(
             committee.get_fault_count() >= self.registry.committee.get_fault_count(),

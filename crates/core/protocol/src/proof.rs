@@ -213,7 +213,7 @@ impl EntryProof {
         let leaf_hash = hash_leaf(&self.leaf_bytes);
         checkpoint.verify_inclusion(leaf_hash, self.index, &self.inclusion)?;
         // The verdict must not depend on the committees that `verifier` has learned from other proofs.
-        if self.handovers.len() < self.root_record.head.get_signing_epoch() as usize {
+        if self.handovers.len() < self.root_record.head.header.committee_epoch as usize {
             return Err(CertificateError::Malformed("handovers do not lead to the head's committee").into());
         }
         verifier.verify_handovers(&self.handovers)?;

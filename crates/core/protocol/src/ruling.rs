@@ -140,7 +140,10 @@ impl RootSnapshot {
         let handover =
             self.handovers.iter().find(|handover| handover.head.header.state.committee_hash == committee_hash);
         let epoch = handover.map_or(0, Handover::get_next_epoch);
-        self.find_committee(verifier, epoch).filter(|committee| committee.get_hash() == committee_hash)
+        if verifier.get_committee(epoch).is_err() {
+            verifier.verify_handovers(&self.handovers).ok()?;
+        }
+        verifier.get_committee(epoch).ok().filter(|committee| committee.get_hash() == committee_hash)
     }
 }
 

@@ -103,7 +103,7 @@ impl RootVerifier {
     pub fn verify_handover(&self, handover: &Handover, epoch: u32) -> Result<(), CertificateError> {
         const WRONG_COMMITTEE: CertificateError =
             CertificateError::Malformed("handover does not name the next committee");
-        let previous_epoch = handover.head.get_signing_epoch();
+        let previous_epoch = handover.head.header.committee_epoch;
         if previous_epoch.checked_add(1) != Some(epoch) {
             return Err(WRONG_COMMITTEE);
         }
@@ -147,10 +147,8 @@ impl RootVerifier {
         if certificate.compute_block_id() != head.header.compute_id() {
             return Err(CertificateError::Malformed("certificate does not commit the head"));
         }
-        let committee = self.get_committee(certificate.get_signing_epoch())?;
-        head.header.check_voters(certificate)?;
-        let ends_committee = !head.is_joint() && head.header.state.committee_hash != committee.get_hash();
-        if certificate.phase != Phase::Commit && ends_committee {
+        let committee = self.get_committee(certificate.committee_epoch)?;
+        if certificate.phase != Phase::Commit && head.header.state.committee_hash != committee.get_hash() {
             return Err(CertificateError::Malformed("a change of the committee needs a commit certificate"));
         }
         certificate.verify(&self.context, &committee)?;

@@ -81,7 +81,7 @@ impl RootSnapshot {
         };
         let history = &self.history;
         let first_step = history.steps.iter().position(|step| step.source_hash == base.registry_hash);
-        let known_count = if is_registry_known { self.handovers.len() } else { self.count_handovers_at(base.position) };
+        let known_count = if is_registry_known { self.handovers.len() } else { base.position.0 as usize };
         let handovers = Vec::from_iter(self.handovers.iter().skip(known_count).cloned());
         let Some(first_step) = first_step.or(is_registry_known.then_some(history.steps.len())) else {
             let registry = RegistryUpdate::Whole(registry.clone(), handovers);
@@ -198,7 +198,7 @@ fn extend_handovers(known: &RootSnapshot, candidates: Vec<Handover>, registry: &
     let mut handovers = known.handovers.clone();
     let mut committee = known.state.registry.committee.clone();
     for handover in candidates {
-        if handover.head.get_signing_epoch() != committee.epoch || committee.epoch >= registry.committee.epoch {
+        if handover.head.header.committee_epoch != committee.epoch || committee.epoch >= registry.committee.epoch {
             continue;
         }
         let Some(next) = handover.build_committee(&committee) else {

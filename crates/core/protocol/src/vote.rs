@@ -4,7 +4,6 @@
 //! satellite and phase, however many blocks are in flight, and a certificate may combine votes at different heights.
 
 use crate::{codec::Statement, derive::*, *};
-use borsh::io;
 use std::collections::BTreeMap;
 
 /// Bounds the work of verifying a certificate, and with it [`Parameters::block_window`].
@@ -55,7 +54,7 @@ pub struct SignerGroup {
 }
 
 /// A quorum of votes for a block or its descendants in the same view. It verifies without any block.
-#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct QuorumCertificate {
     pub phase: Phase,
@@ -69,45 +68,6 @@ pub struct QuorumCertificate {
     /// In strictly ascending order of offset. No satellite is in two groups.
     pub groups: Vec<SignerGroup>,
     pub signature: BlsSignature,
-    #[serde(default, skip_serializing_if = "extension::is_default")]
-    pub voters: CertificateVoters,
-}
-
-impl BorshSerialize for QuorumCertificate {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { phase, committee_epoch, view, height, parent_hash, content_hash, .. } = self;
-        write_extension(&self.voters, writer)?;
-        BorshSerialize::serialize(&(phase, committee_epoch, view, height, parent_hash, content_hash), writer)?;
-        BorshSerialize::serialize(&(&self.descendants, &self.groups, self.signature), writer)
-    }
-}
-
-impl BorshDeserialize for QuorumCertificate {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (voters, mut reader) = read_extension(reader, "certificate")?;
-        let (phase, committee_epoch, view, height, parent_hash, content_hash) =
-            BorshDeserialize::deserialize_reader(&mut reader)?;
-        let (descendants, groups, signature) = BorshDeserialize::deserialize_reader(&mut reader)?;
-        Ok(Self {
-            phase,
-            committee_epoch,
-            view,
-            height,
-            parent_hash,
-            content_hash,
-            descendants,
-            groups,
-            signature,
-            voters,
-        })
-    }
-}
-
-impl CertificateVoters {
-    /// Returns the length of the list that the bitmaps index.
-    fn count_voters(self, committee: &Committee) -> usize {
-        committee.members.len() + if self.is_joint { committee.candidates.len() } else { 0 }
-    }
 }
 
 impl QuorumCertificate {
@@ -121,13 +81,11 @@ impl QuorumCertificate {
     ) -> Option<Self> {
         let mut chain = chain.into_iter();
         let header = chain.next()?;
-        let voters = committee.get_certificate_voters(header);
-        let voter_count = voters.count_voters(committee);
         let mut groups = BTreeMap::new();
         for vote in votes {
             let offset = u16::try_from(vote.statement.block.height.checked_sub(header.height)?).ok()?;
-            let signers = groups.entry(offset).or_insert_with(|| Bitmap::create_empty(voter_count));
-            signers.insert_index(committee.get_joint_index(vote.voter).filter(|index| *index < voter_count)?);
+            let signers = groups.entry(offset).or_insert_with(|| Bitmap::create_empty(committee.members.len()));
+            signers.insert_index(committee.get_index(vote.voter)?);
         }
         let descendant_count = usize::from(*groups.last_key_value()?.0);
         let descendants: Vec<_> = chain.take(descendant_count).map(BlockHeader::compute_content_hash).collect();
@@ -141,7 +99,6 @@ impl QuorumCertificate {
             descendants,
             groups: groups.into_iter().map(|(offset, signers)| SignerGroup { offset, signers }).collect(),
             signature: context.scheme.aggregate_bls(&votes.iter().map(|vote| vote.signature).collect::<Vec<_>>())?,
-            voters,
         })
     }
 
@@ -167,11 +124,10 @@ impl QuorumCertificate {
         chain
     }
 
-    /// Checks that a quorum of `committee` has signed. After a joint change, [`BlockHeader::check_voters`] must also hold.
     pub fn verify(&self, context: &CryptoContext, committee: &Committee) -> Result<(), CertificateError> {
-        if (self.committee_epoch, self.get_signing_epoch()) != (committee.get_base_epoch(), committee.epoch) {
+        if self.committee_epoch != committee.epoch {
             return Err(CertificateError::UnknownCommittee {
-                epoch: self.get_signing_epoch(),
+                epoch: self.committee_epoch,
                 newest_epoch: committee.epoch,
             });
         }
@@ -182,11 +138,10 @@ impl QuorumCertificate {
             return Err(CertificateError::Malformed("signer groups do not match the descendants"));
         }
         let chain = self.compute_chain();
-        let voters = Vec::from_iter(committee.list_joint_voters().take(self.voters.count_voters(committee)));
-        let mut signers = Bitmap::create_empty(voters.len());
+        let mut signers = Bitmap::create_empty(committee.members.len());
         let mut groups = Vec::new();
         for group in &self.groups {
-            let members = group.signers.select_members(&voters)?;
+            let members = group.signers.select_members(&committee.members)?;
             if members.is_empty() || group.signers.list_indexes().any(|index| signers.contains_index(index)) {
                 return Err(CertificateError::InvalidSigner);
             }
@@ -197,10 +152,7 @@ impl QuorumCertificate {
         }
         let quorum_size = (committee.get_certificate_size(self.phase))
             .ok_or(CertificateError::Malformed("the committee casts no votes of this phase"))?;
-        check_signer_count(
-            signers.list_indexes().filter(|index| *index < committee.members.len()).count(),
-            quorum_size,
-        )?;
+        check_signer_count(signers.count_indexes(), quorum_size)?;
         context
             .scheme
             .verify_bls_aggregate(&groups, &self.signature)

@@ -177,7 +177,7 @@ impl RecordProof {
         if self.record.dispute != DisputeStatus::Undisputed || self.record.checkpoint.size == 0 {
             return Err(CertificateError::Malformed("witness votes cover only the anchors of undisputed logs").into());
         }
-        if !verifier.get_committee(self.head.get_signing_epoch())?.can_witness_anchor(self.record.is_endorsed) {
+        if !verifier.get_committee(self.head.header.committee_epoch)?.can_witness_anchor(self.record.is_endorsed) {
             return Err(
                 CertificateError::Malformed("this committee's witness votes cover only endorsed anchors").into()
             );

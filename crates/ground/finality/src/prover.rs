@@ -204,7 +204,7 @@ impl Prover {
     }
 
     fn assemble_proof(&self, inclusion: Inclusion, verdict: Verdict, record: &RecordProof) -> EntryProof {
-        let handovers = self.knowledge.snapshot.handovers.iter().take(record.head.get_signing_epoch() as usize);
+        let handovers = self.knowledge.snapshot.handovers.iter().take(record.head.header.committee_epoch as usize);
         EntryProof {
             format_version: PROOF_FORMAT_VERSION,
             genesis_hash: self.genesis_hash,

@@ -38,23 +38,11 @@ fn list_view_votes(replica: &Replica, phase: Phase) -> impl Iterator<Item = (Nod
     votes.filter(|(_, block)| block.view == replica.get_view())
 }
 
-/// Lists the members whose newest vote in the replica's view is for a block of `chain` at `height` or above. After a joint change
-/// it lists so few that the final head's committee lacks at least as many votes as the next one.
+/// Lists the satellites whose newest vote in the replica's view is for a block of `chain` at `height` or above.
 fn list_voters(replica: &Replica, chain: &TipChain, phase: Phase, height: u64) -> impl Iterator<Item = NodeId> {
-    let votes = list_view_votes(replica, phase)
-        .filter(|(_, block)| block.height >= height && chain.get_block(block.height) == Some(block));
-    let mut voters = Vec::from_iter(votes.map(|(voter, _)| voter));
-    let committee = &replica.get_final_state().registry.committee;
-    let block = replica.list_tip_chain().map(|(block, _)| block).find(|block| block.id.height == height);
-    let missing_count = block.filter(|block| block.is_joint_successor(committee)).map_or(0, |block| {
-        let next = &block.state.registry.committee;
-        next.get_quorum_size().saturating_sub(voters.iter().filter(|voter| next.get_index(**voter).is_some()).count())
-    });
-    voters.retain(|voter| committee.get_index(*voter).is_some());
-    if missing_count > 0 {
-        voters.truncate(committee.get_quorum_size().saturating_sub(missing_count));
-    }
-    voters.into_iter()
+    list_view_votes(replica, phase)
+        .filter(move |(_, block)| block.height >= height && chain.get_block(block.height) == Some(block))
+        .map(|(voter, _)| voter)
 }
 
 pub fn list_blocks_in_flight(replica: &Replica) -> Vec<BlockVotes> {
@@ -141,7 +129,8 @@ pub fn read_vote_progress(relay: &Relay, now: MissionTime, log: LogId, index: u6
 }
 
 pub fn read_proposal_status(replica: &Replica, log: LogId, index: u64) -> ProposalStatus {
-    let change = replica.list_tip_chain().find(|(block, _)| block.changes_committee());
+    let committee_epoch = replica.get_final_state().registry.committee.epoch;
+    let change = replica.list_tip_chain().find(|(block, _)| block.state.registry.committee.epoch != committee_epoch);
     let committee_change = change.map(|(block, _)| {
         let is_prepared = block.id.height <= replica.get_status().certified_height;
         let phase = if is_prepared { Phase::Commit } else { Phase::Prepare };

@@ -135,14 +135,9 @@ impl<'a> Parent<'a> {
         Self { id, ..head }
     }
 
-    /// Returns whether this block or an ancestor changes the committee other than jointly, so that only empty blocks may follow.
-    pub fn changes_committee(&self) -> bool {
-        self.state.registry.committee.get_base_epoch() != self.id.committee_epoch
-    }
-
-    /// Returns whether this block descends from a joint change of `committee`, or is one.
-    pub fn is_joint_successor(&self, committee: &Committee) -> bool {
-        self.state.registry.committee.epoch > committee.epoch && !self.changes_committee()
+    /// Returns whether this block or an ancestor changes the committee, so that only empty blocks may follow.
+    pub(crate) fn changes_committee(&self) -> bool {
+        self.state.registry.committee.epoch != self.id.committee_epoch
     }
 
     /// Returns whether this is genesis or the block that installed the committee.
@@ -170,33 +165,18 @@ impl<'a> Parent<'a> {
         state
     }
 
-    /// Completes the `state` of a child after its `items`, and returns its header.
-    fn finish_child(&self, view: View, items: &[Item], state: &mut RootState) -> BlockHeader {
-        let body_hash = match self.changes_committee() {
-            true => self.get_chain_hash(),
-            false => codec::hash_value("orbital/1/block-body", items),
-        };
-        let registry = &self.state.registry;
-        if state.registry.committee != registry.committee {
-            let block_digest = codec::hash_value("orbital/1/joint-change", &(self.id.hash, view, body_hash));
-            state.finish_committee_change(registry, block_digest);
-        }
-        // A block that ends the committee has the voters of its parent, and can have no joint certificate.
-        let voters = match () {
-            () if state.registry.committee.get_base_epoch() == self.id.committee_epoch => {
-                state.registry.committee.get_block_voters()
-            }
-            () if self.is_epoch_base() => BlockVoters::default(),
-            () => BlockVoters { joint_quorum: None, ..self.header.voters },
-        };
+    /// Returns the header of a child that has `state` after its `items`.
+    fn create_child_header(&self, view: View, items: &[Item], state: &RootState) -> BlockHeader {
         BlockHeader {
             committee_epoch: self.id.committee_epoch,
             view,
             height: self.id.height + 1,
             parent_hash: self.id.hash,
-            body_hash,
+            body_hash: match self.changes_committee() {
+                true => self.get_chain_hash(),
+                false => codec::hash_value("orbital/1/block-body", items),
+            },
             state: state.compute_digest(),
-            voters,
         }
     }
 }
@@ -216,7 +196,7 @@ impl Block {
         let mut is_operation_postponed = false;
         let may_overtake = |operation: &GovernanceOperation| operation.is_urgent() && !operation.is_taken_last();
         for item in candidates {
-            if state.registry.committee.get_base_epoch() != parent.id.committee_epoch {
+            if state.registry.committee.epoch != parent.id.committee_epoch {
                 break;
             }
             let next_byte_count = byte_count + codec::get_encoded_size(&item);
@@ -235,7 +215,7 @@ impl Block {
                 Some(Err(_)) => {}
             }
         }
-        let header = parent.finish_child(view, &items, &mut state);
+        let header = parent.create_child_header(view, &items, &state);
         Self {
             committee_epoch: header.committee_epoch,
             view,
@@ -300,12 +280,12 @@ impl Block {
         let mut state = parent.begin_child();
         for item in &self.items {
             // A second change in the same block would skip an epoch, and no handover could prove it.
-            if state.registry.committee.get_base_epoch() != self.committee_epoch {
+            if state.registry.committee.epoch != self.committee_epoch {
                 return Err(BlockError::ItemsAfterCommitteeChange);
             }
             item.apply(context, &mut state, &is_verified)?;
         }
-        Ok((parent.finish_child(self.view, &self.items, &mut state), state))
+        Ok((parent.create_child_header(self.view, &self.items, &state), state))
     }
 
     /// Checks that the block wastes neither a slot of the window nor bytes. Stored blocks are exempt, so this is not

@@ -108,11 +108,7 @@ impl<'a> LockCheck<'a> {
     /// counts for its ancestors in the view, so it forbids the later ones too.
     pub fn find_refused_block(&self, lock: &CheckpointLock) -> Option<BlockId> {
         let log = lock.get_log();
-        // After a joint change that is not certified, a resolution or a ruling would need no holder of the lock.
-        let is_disputed = |state: &RootState| {
-            let committee_hash = state.chain.logs.get(&log).and_then(|state| state.dispute.get_committee_hash());
-            committee_hash == Some(self.certified.state.registry.committee.get_hash())
-        };
+        let is_disputed = |state: &RootState| state.chain.logs.get(&log).is_some_and(LogState::is_disputed);
         (self.tree.get_tip_chain().iter())
             .filter(|node| node.id.height > self.certified.id.height)
             .take_while(|node| !has_anchor(node, lock))
@@ -131,7 +127,6 @@ impl<'a> LockCheck<'a> {
     pub fn allows_parent(&self, lock: &CheckpointLock, parent: Parent<'_>) -> bool {
         let log = lock.get_log();
         let is_disputable = !parent.changes_committee()
-            && parent.state.registry.committee == self.certified.state.registry.committee
             && parent.state.chain.logs.get(&log).is_some_and(|state| !state.is_tail_orphaned());
         self.is_covered(lock, &parent.id) || (is_disputable && self.has_certified_checkpoint(parent.state, log))
     }

@@ -2,14 +2,14 @@
 
 use crate::block::{BlockKey, get_block_key};
 use crate::tree::BlockTree;
-use borsh::{BorshDeserialize, BorshSerialize, io};
+use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::*;
 use std::collections::BTreeMap;
 
 /// The most bytes that the bitmaps of an unpacked certificate take: those of one message.
 const MAX_GROUP_BYTES: usize = 1 << 20;
 
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct PackedCertificate {
     phase: Phase,
     pub(crate) height: u64,
@@ -18,24 +18,6 @@ pub struct PackedCertificate {
     /// Bitmap `i` has bit `i` of each signer's [`SignerGroup::offset`], in the order of `signers`.
     offset_planes: Vec<Bitmap>,
     signature: BlsSignature,
-    voters: CertificateVoters,
-}
-
-impl BorshSerialize for PackedCertificate {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { phase, height, chain, signers, offset_planes, signature, voters } = self;
-        write_extension(voters, writer)?;
-        (phase, height, chain, signers, offset_planes, signature).serialize(writer)
-    }
-}
-
-impl BorshDeserialize for PackedCertificate {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (voters, mut reader) = read_extension(reader, "packed certificate")?;
-        let (phase, height, chain, signers, offset_planes, signature) =
-            BorshDeserialize::deserialize_reader(&mut reader)?;
-        Ok(Self { phase, height, chain, signers, offset_planes, signature, voters })
-    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -82,7 +64,6 @@ impl PackedCertificate {
             signers: Bitmap::from_indexes(member_count, offsets.keys().copied()),
             offset_planes: (0..usize::BITS - descendants.len().leading_zeros()).map(create_plane).collect(),
             signature,
-            voters: certificate.voters,
         }
     }
 
@@ -92,7 +73,7 @@ impl PackedCertificate {
 
     /// Returns the unverified certificate.
     pub(crate) fn to_certificate(&self, tree: &BlockTree) -> Result<QuorumCertificate, UnpackError> {
-        let Self { phase, height, signature, voters, .. } = *self;
+        let Self { phase, height, signature, .. } = *self;
         let (committee_epoch, view, parent_hash, content_hash, descendants) = match self.chain.clone() {
             PackedChain::Listed { committee_epoch, view, parent_hash, content_hash, descendants } => {
                 (committee_epoch, view, parent_hash, content_hash, descendants)
@@ -117,7 +98,6 @@ impl PackedCertificate {
             descendants,
             groups,
             signature,
-            voters,
         })
     }
 
@@ -161,7 +141,6 @@ mod tests {
             descendants: vec![Hash::compute(b"descendant"); 2 * (group_count - 1)],
             groups: (0..group_count).map(create_group).collect(),
             signature: BlsSignature([3; 48]),
-            voters: CertificateVoters::default(),
         }
     }
 
@@ -179,14 +158,6 @@ mod tests {
             let packed = PackedCertificate::from_certificate(&certificate, |_| false);
             assert_eq!(packed.to_certificate(&tree), Ok(certificate));
         }
-    }
-
-    #[test]
-    fn encode_voters_of_joint_certificate() {
-        let voters = CertificateVoters { epoch_offset: 2, is_joint: true };
-        let certificate = QuorumCertificate { voters, ..create_certificate(65, 3) };
-        let bytes = codec::encode(&PackedCertificate::from_certificate(&certificate, |_| false));
-        assert_eq!(codec::decode::<PackedCertificate>(&bytes).unwrap().to_certificate(&create_tree()), Ok(certificate));
     }
 
     #[test]

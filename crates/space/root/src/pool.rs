@@ -30,7 +30,7 @@ pub(crate) struct Pool {
     items: BTreeMap<ItemKey, (Item, MissionTime)>,
     /// The keys of the `items` that apply in a child of the tip, in the order in which they apply.
     applicable_keys: Vec<ItemKey>,
-    /// The keys of the `items` that a dispute, a joint change or missing signatures hold back. The wait of such an item starts when it leaves this list.
+    /// The keys of the `items` that a dispute or missing signatures hold back. The wait of such an item starts when it leaves this list.
     blocked_keys: Vec<ItemKey>,
     /// The logs whose pending endorsement is by the endorsers of the tip, each with whether it is of the anchor in the tip.
     endorsed_logs: BTreeMap<LogId, bool>,
@@ -39,8 +39,6 @@ pub(crate) struct Pool {
     /// How often each satellite has replaced its pending rejoin request.
     replacement_counts: BTreeMap<NodeId, u64>,
     pub readiness: ReadinessTable,
-    /// The epoch of the final head's committee.
-    committee_epoch: u32,
     /// See [`crate::Replica::take_pruned_certificates`].
     pub pruned_certificates: Vec<AnchorCertificate>,
 }
@@ -82,12 +80,6 @@ impl Pool {
             (_, Some(key)) => self.insert_keyed_item(context, tree, now, key, item),
             (_, None) => Verdict::Ignored,
         }
-    }
-
-    /// Follows the committee of the final head.
-    pub fn set_committee(&mut self, committee: &Committee) {
-        self.committee_epoch = committee.epoch;
-        self.readiness = ReadinessTable::default();
     }
 
     /// Drops what the final `state` has made obsolete.
@@ -136,12 +128,9 @@ impl Pool {
             Item::Governance(signed) if signed.operation.is_taken_last() => 2,
             _ => 1,
         });
-        let awaits_joint_change = tip.state.registry.committee.epoch > self.committee_epoch && !tip.changes_committee();
         let mut awaits_dispute = false;
         for (key, (item, _)) in items {
-            if matches!(key, ItemKey::Resolution { log, .. } if self.withheld_logs.contains(log))
-                || (awaits_joint_change && matches!(key, ItemKey::Governance(_)))
-            {
+            if matches!(key, ItemKey::Resolution { log, .. } if self.withheld_logs.contains(log)) {
                 self.blocked_keys.push(*key);
                 continue;
             }

@@ -100,24 +100,16 @@ pub fn plan_readmission(
 ) -> Result<ReadmissionPlan, NoRejoinError> {
     let context = verifier.get_context();
     let committee = &head.state.registry.committee;
-    let root = Parent::from_snapshot(head).id;
-    let prepare_certificates = (reports.iter().filter_map(|report| report.prepare_certificate.as_ref()))
-        .filter(|certificate| certificate.committee_epoch == root.committee_epoch)
-        .filter(|certificate| {
-            let signing = head.find_committee(verifier, certificate.get_signing_epoch());
-            signing.is_some_and(|signing| certificate.verify(context, &signing).is_ok())
-        });
-    let prepare_certificates = Vec::from_iter(prepare_certificates);
+    let certified = (reports.iter().filter_map(|report| report.prepare_certificate.as_ref()))
+        .filter(|certificate| certificate.committee_epoch == committee.epoch)
+        .filter(|certificate| certificate.verify(context, committee).is_ok())
+        .map(QuorumCertificate::compute_block_id)
+        .fold(Parent::from_snapshot(head).id, BlockId::max);
     let view = (reports.iter().filter_map(|report| report.view_certificate.as_ref()))
-        .filter(|certificate| certificate.complaint.committee_epoch == root.committee_epoch)
-        .filter(|certificate| {
-            head.find_committee(verifier, certificate.get_signing_epoch()).is_some_and(|signing| {
-                certificate.is_trusted(&signing, committee) && certificate.verify(context, &signing).is_ok()
-            })
-        })
+        .filter(|certificate| certificate.complaint.committee_epoch == committee.epoch)
+        .filter(|certificate| certificate.verify(context, committee).is_ok())
         .map(|certificate| certificate.complaint.target)
-        .chain(prepare_certificates.iter().map(|certificate| certificate.view))
-        .fold(root.view.max(get_first_view(&head.state.registry)), View::max);
+        .fold(certified.view.max(get_first_view(&head.state.registry)), View::max);
     // A report can hold the request of an earlier start, with any counter, so each report adds one per satellite.
     let mut nonces = BTreeSet::new();
     for report in reports {
@@ -138,20 +130,9 @@ pub fn plan_readmission(
     let requests: Vec<_> =
         nonces.into_iter().map(|(satellite, nonce)| ReadmittedRequest { satellite, nonce }).collect();
     let tree = merge_reported_blocks(context, head, view, reports);
-    // Only the header shows whether a certificate must be joint.
-    let is_sufficient = |certificate: &&QuorumCertificate| match tree.get_node(&certificate.compute_block_id().hash) {
-        Some(node) => node.header.check_voters(certificate).is_ok(),
-        None => certificate.get_signing_epoch() == committee.epoch,
-    };
-    let certified = (prepare_certificates.into_iter().filter(is_sufficient))
-        .map(QuorumCertificate::compute_block_id)
-        .fold(root, BlockId::max);
     let candidates: Vec<_> = (tree.list_nodes())
         .filter(|node| node.id.view > certified.view || tree.is_ancestor(&certified, &node.id))
-        .filter(|node| {
-            let voters = select_voters(committee, node.as_parent());
-            count_earlier_losses(&node.state, voters, &requests) <= voters.get_fault_count()
-        })
+        .filter(|node| count_earlier_losses(&node.state, &requests) <= committee.get_fault_count())
         .map(|node| node.id)
         .collect();
     let witnessed_locks = merge_witnessed_anchors(verifier, head, reports);
@@ -197,15 +178,13 @@ pub fn plan_readmission(
     let confirmed_logs = (tree.get_parent(&certified.hash))
         .map_or(Vec::new(), |certified| list_confirmed_logs(context, &head.state, certified, &locked_anchors, reports));
     // The readmitted satellites take the base for certified, but no claims can follow a committee change.
-    let certified_committee =
-        tree.get_parent(&certified.hash).map_or(committee, |block| &block.state.registry.committee);
-    let is_undisputable = |base: &Parent<'_>| base.changes_committee() || base.is_joint_successor(certified_committee);
-    let is_refused_by_adopted_lock = tree.get_parent(&base.hash).filter(is_undisputable).is_some_and(|base| {
-        let mut checkpoints = locked_anchors.iter().map(|anchor| anchor.statement.checkpoint);
-        checkpoints.any(|Checkpoint { log, size, .. }| {
-            base.state.get_active_validators(log).is_some() && size > base.state.get_log_size(log)
-        })
-    });
+    let is_refused_by_adopted_lock =
+        tree.get_parent(&base.hash).filter(Parent::changes_committee).is_some_and(|base| {
+            let mut checkpoints = locked_anchors.iter().map(|anchor| anchor.statement.checkpoint);
+            checkpoints.any(|Checkpoint { log, size, .. }| {
+                base.state.get_active_validators(log).is_some() && size > base.state.get_log_size(log)
+            })
+        });
     Ok(ReadmissionPlan {
         endangered_checkpoints: list_endangered_checkpoints(&base).unwrap_or_default(),
         is_base_refused: is_refused_by_adopted_lock || count_refusals(&base) > committee.get_fault_count(),
@@ -215,11 +194,7 @@ pub fn plan_readmission(
         locked_anchors,
         confirmed_logs,
         conflicting_blocks: candidates.into_iter().filter(|block| !tree.is_ancestor(block, &base)).collect(),
-        is_quorum_wiped: (tree
-            .list_nodes()
-            .map(|node| select_voters(committee, node.as_parent()))
-            .chain([&**committee]))
-        .any(|voters| group_by_member(voters, &requests).count() >= voters.get_quorum_size()),
+        is_quorum_wiped: group_by_satellite(&requests).count() >= committee.get_quorum_size(),
         requests,
         overrides_locks: false,
     })
@@ -240,9 +215,9 @@ fn list_confirmed_logs(
     if head.registry.get_format() < FleetFormat::V4 {
         return Vec::new();
     }
-    let committee = &certified.state.registry.committee;
+    let committee = &head.registry.committee;
     let is_usable = |SignedLockReport { report, signer, signature }: &SignedLockReport| {
-        report.committee_epoch == certified.id.committee_epoch
+        report.committee_epoch == committee.epoch
             && report.version.view >= certified.id.view
             && committee.verify_member_signature(context, *signer, report, signature).is_ok()
     };
@@ -316,13 +291,8 @@ fn merge_intact_votes(
     blocks
 }
 
-/// Returns the committee of which every certificate for `block` has a quorum. `committee` is that of the final head.
-fn select_voters<'a>(committee: &'a Committee, block: Parent<'a>) -> &'a Committee {
-    if block.is_joint_successor(committee) { &block.state.registry.committee } else { committee }
-}
-
-/// Counts the `voters` that lost their disks before the block with `state` was built, and so never voted for it.
-fn count_earlier_losses(state: &RootState, voters: &Committee, requests: &[ReadmittedRequest]) -> usize {
+/// Counts the satellites that lost their disks before the block with `state` was built, and so never voted for it.
+fn count_earlier_losses(state: &RootState, requests: &[ReadmittedRequest]) -> usize {
     let is_applied = |request: &ReadmittedRequest| {
         state
             .chain
@@ -330,15 +300,11 @@ fn count_earlier_losses(state: &RootState, voters: &Committee, requests: &[Readm
             .get(&request.satellite)
             .is_some_and(|applied| is_same_rejoin(&applied.nonce, &request.nonce))
     };
-    group_by_member(voters, requests).filter(|requests| requests.iter().all(is_applied)).count()
+    group_by_satellite(requests).filter(|requests| requests.iter().all(is_applied)).count()
 }
 
-fn group_by_member<'a>(
-    committee: &Committee,
-    requests: &'a [ReadmittedRequest],
-) -> impl Iterator<Item = &'a [ReadmittedRequest]> {
-    let groups = requests.chunk_by(|left, right| left.satellite == right.satellite);
-    groups.filter(|group| committee.get_index(group[0].satellite).is_some())
+fn group_by_satellite(requests: &[ReadmittedRequest]) -> impl Iterator<Item = &[ReadmittedRequest]> {
+    requests.chunk_by(|left, right| left.satellite == right.satellite)
 }
 
 /// Returns a lock on the largest valid witnessed anchor of each log in `reports`.

@@ -142,9 +142,7 @@ impl VoteState {
                     !self.is_rejoining
                         && self.has_prepare_vote(tree, &block)
                         && self.has_lock_in_view(tree, &block)
-                        && tree.get_parent(&block.hash).is_some_and(|block| {
-                            is_witnessable(tree.get_root(), block) && self.keeps_joint_change(tree, block)
-                        })
+                        && tree.get_parent(&block.hash).is_some_and(|block| is_witnessable(tree.get_root(), block))
                 }
             }
     }
@@ -156,16 +154,6 @@ impl VoteState {
         let head = tree.get_root();
         let is_first_view = head.is_epoch_base() && block.view == get_first_view(&head.state.registry);
         (lock.view == block.view || is_first_view) && tree.is_ancestor(&lock, block)
-    }
-
-    /// Returns false if the last witness vote follows a joint change that can still become final, and `block` does not. The next
-    /// committee's votes alone would then prove the checkpoints, so their locks must stay.
-    fn keeps_joint_change(&self, tree: &BlockTree, block: Parent<'_>) -> bool {
-        let last_node = self.witness.last_vote.and_then(|last| tree.get_node(&last.hash));
-        last_node.is_none_or(|last| {
-            !last.as_parent().is_joint_successor(&tree.get_root().state.registry.committee)
-                || last.state.registry.committee == block.state.registry.committee
-        })
     }
 
     /// Returns whether the last prepare vote counts for `block`.

@@ -5,7 +5,7 @@ use crate::{
     proposer::{MAX_RANK_STEP, verify_groups},
     tree::BlockTree,
 };
-use borsh::{BorshDeserialize, BorshSerialize, io};
+use borsh::{BorshDeserialize, BorshSerialize};
 use orbital_protocol::{codec::Statement, *};
 use std::collections::BTreeMap;
 
@@ -46,28 +46,11 @@ pub struct Complaints {
 }
 
 /// A quorum of matching complaints. It never expires.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ViewCertificate {
     pub complaint: Complaint,
     pub signers: Bitmap,
     pub signature: BlsSignature,
-    /// The [`Committee::get_epoch_offset`] of the signers.
-    pub epoch_offset: u32,
-}
-
-impl BorshSerialize for ViewCertificate {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        write_extension(&self.epoch_offset, writer)?;
-        (self.complaint, &self.signers, self.signature).serialize(writer)
-    }
-}
-
-impl BorshDeserialize for ViewCertificate {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (epoch_offset, mut reader) = read_extension(reader, "view certificate")?;
-        let (complaint, signers, signature) = BorshDeserialize::deserialize_reader(&mut reader)?;
-        Ok(Self { complaint, signers, signature, epoch_offset })
-    }
 }
 
 impl ViewCertificate {
@@ -79,19 +62,7 @@ impl ViewCertificate {
         signatures: &BTreeMap<NodeId, BlsSignature>,
     ) -> Option<Self> {
         let (signers, signature) = aggregate_signatures(context, committee, signatures)?;
-        Some(Self { complaint, signers, signature, epoch_offset: committee.get_epoch_offset() })
-    }
-
-    pub(crate) fn get_signing_epoch(&self) -> u32 {
-        self.complaint.committee_epoch.saturating_add(self.epoch_offset)
-    }
-
-    /// Returns whether a certificate of the `signing` committee moves a node whose final head has the `current` one. The keys of
-    /// long retired satellites may have leaked, so that of an older committee needs an honest signer in `current`.
-    pub(crate) fn is_trusted(&self, signing: &Committee, current: &Committee) -> bool {
-        let signers = self.signers.list_indexes().filter_map(|index| signing.members.get(index));
-        let current_signers = signers.filter(|signer| current.get_keys(signer.id) == Some(&signer.keys));
-        signing.epoch + 1 >= current.epoch || current_signers.count() > current.get_byzantine_count()
+        Some(Self { complaint, signers, signature })
     }
 
     pub(crate) fn verify(&self, context: &CryptoContext, committee: &Committee) -> Result<(), CertificateError> {

@@ -1,11 +1,8 @@
 //! The newest vote of each satellite, and the certificates that those votes form.
 
-use crate::{
-    Position,
-    tree::{BlockTree, Node},
-};
+use crate::{Position, tree::BlockTree};
 use orbital_protocol::*;
-use std::{cmp::Reverse, sync::Arc};
+use std::cmp::Reverse;
 
 /// The length of an array that a [`Phase`] indexes.
 pub(crate) const PHASE_COUNT: usize = Phase::Witness as usize + 1;
@@ -37,10 +34,6 @@ impl VoteTable {
                 Err(index) => self.0.insert(index, vote),
             }
         }
-    }
-
-    pub fn retain_voters(&mut self, is_kept: impl Fn(NodeId) -> bool) {
-        self.0.retain(|vote| is_kept(vote.voter));
     }
 
     pub fn list_votes(&self) -> impl Iterator<Item = &Vote> {
@@ -77,13 +70,14 @@ impl VoteTable {
                 let depth = usize::try_from(leaf.height.checked_sub(block.height)?).ok()?;
                 (chain.get(depth)?.id == *block).then_some(depth)
             };
-            let supporters: Vec<Vote> =
+            let mut supporters: Vec<Vote> =
                 votes.iter().filter(|vote| find_depth(&vote.statement.block).is_some()).map(|vote| **vote).collect();
-            if let Some((block, quorum)) = select_quorum(committee, &chain, &supporters)
-                && Position::from(block) > certified
-            {
+            if let Some(block) = supporters.get(quorum_size - 1).map(|vote| vote.statement.block) {
+                // The lowest votes that suffice need the fewest hashes of descendants.
+                supporters.retain(|vote| vote.statement.block.height >= block.height);
+                let quorum = &supporters[supporters.len() - quorum_size..];
                 let headers = chain[..=find_depth(&block)?].iter().rev().map(|node| &node.header);
-                return QuorumCertificate::aggregate(context, committee, headers, &quorum);
+                return QuorumCertificate::aggregate(context, committee, headers, quorum);
             }
             leaves.retain(|block| find_depth(block).is_none());
         }
@@ -93,30 +87,4 @@ impl VoteTable {
     fn find_index(&self, voter: NodeId) -> Result<usize, usize> {
         self.0.binary_search_by_key(&voter, |vote| vote.voter)
     }
-}
-
-/// Returns the highest block of `chain` that `votes` certify, and the votes for its certificate. `committee` is that of the final
-/// head. Both lists start with the highest block, and each vote is for a block of `chain`.
-fn select_quorum(committee: &Committee, chain: &[&Arc<Node>], votes: &[Vote]) -> Option<(BlockId, Vec<Vote>)> {
-    let find_quorum_height = |committee: &Committee| {
-        let mut member_votes = votes.iter().filter(|vote| committee.get_index(vote.voter).is_some());
-        Some(member_votes.nth(committee.get_quorum_size() - 1)?.statement.block.height)
-    };
-    let is_joint = |node: &Node| node.as_parent().is_joint_successor(committee);
-    let height = find_quorum_height(committee)?;
-    let next_committee = &chain.first()?.state.registry.committee;
-    let joint_height = find_quorum_height(next_committee).map(|next_height| next_height.min(height));
-    let node =
-        chain.iter().find(|node| Some(node.id.height) <= if is_joint(node) { joint_height } else { Some(height) })?;
-    let is_counted = |vote: &&Vote| {
-        vote.statement.block.height >= node.id.height
-            && (committee.get_index(vote.voter).is_some()
-                || (is_joint(node) && next_committee.get_index(vote.voter).is_some()))
-    };
-    let mut quorum = Vec::from_iter(votes.iter().filter(is_counted).copied());
-    if !is_joint(node) {
-        // The lowest votes that suffice need the fewest hashes of descendants.
-        quorum.drain(..quorum.len() - committee.get_quorum_size());
-    }
-    Some((node.id, quorum))
 }

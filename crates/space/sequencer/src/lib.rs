@@ -217,7 +217,7 @@ impl Sequencer {
     /// instance sequences the children of any block.
     fn follow_registry(&mut self, root: &orbital_root::Replica) {
         let registry = &root.get_tip().state.registry;
-        let era = compute_era(root.get_final_state().registry.committee.get_base_epoch(), root.get_view());
+        let era = compute_era(root.get_final_state().registry.committee.epoch, root.get_view());
         if self.registry_hash.replace(registry.get_hash()) == Some(registry.get_hash()) && self.era == era {
             return;
         }

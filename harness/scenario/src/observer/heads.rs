@@ -202,7 +202,7 @@ impl Observer {
         let header = &snapshot.head.header;
         let history = &snapshot.state.chain.history;
         // The empty blocks that finalize a committee change never join the chain.
-        if header.committee_epoch != snapshot.state.registry.committee.get_base_epoch() {
+        if header.committee_epoch != snapshot.state.registry.committee.epoch {
             return;
         }
         let parent = history.get_end().checked_sub(1).map(|index| (0, index, hash_leaf(&header.parent_hash.0)));

@@ -154,7 +154,7 @@ impl Space {
                     context.observer.observe_head(context.now, id.node, relay.get_replica().get_snapshot())
                 }
                 NodeEvent::View { view, .. } => {
-                    context.observer.observe_view(relay.get_root_state().registry.committee.get_base_epoch(), view)
+                    context.observer.observe_view(relay.get_root_state().registry.committee.epoch, view)
                 }
                 NodeEvent::Outcome(outcome) => context.observer.observe_decision(context.now, &outcome),
             }

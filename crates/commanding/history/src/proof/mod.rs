@@ -287,7 +287,7 @@ impl HistoryProof {
 /// A witnessed header may be higher than `head`, but its committee must be one that `head` proves.
 fn is_verifiable_under(record: &RecordProof, head: &RootSnapshot) -> bool {
     match record.is_witnessed() {
-        true => record.head.get_signing_epoch() <= head.state.registry.committee.epoch,
+        true => record.head.header.committee_epoch <= head.state.registry.committee.epoch,
         false => record.head.header.get_position() <= head.head.header.get_position(),
     }
 }

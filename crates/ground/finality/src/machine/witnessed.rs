@@ -14,7 +14,8 @@ impl Finality {
     ) -> Result<(), FinalityError> {
         self.check_log(anchor.get_checkpoint().log)?;
         // A proof needs the handovers to the anchor's committee.
-        let has_handovers = anchor.proof.head.get_signing_epoch() <= self.get_snapshot().state.registry.committee.epoch;
+        let has_handovers =
+            anchor.proof.head.header.committee_epoch <= self.get_snapshot().state.registry.committee.epoch;
         if has_handovers
             && anchor.get_size() > self.prover.get_root_final_size()
             && let Some(certificate) = anchor.state.certificate.clone()

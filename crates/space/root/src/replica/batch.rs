@@ -86,7 +86,7 @@ impl Replica {
         self.retry_deferred(peer);
     }
 
-    pub(super) fn get_batch(&self, peer: NodeId) -> &[Arc<Node>] {
+    fn get_batch(&self, peer: NodeId) -> &[Arc<Node>] {
         self.sessions.get(&peer).map_or(&[], |session| &session.batch)
     }
 

@@ -29,19 +29,13 @@ impl Replica {
         self.advance_state();
     }
 
-    /// Returns a copy that can follow another chain of committees. A plain clone shares those that either has verified.
-    pub fn clone_with_own_verifier(&self) -> Self {
-        let verifier = RootVerifier::new(&self.config.genesis, Arc::clone(&self.config.scheme));
-        Self { verifier, early_handovers: Vec::new(), ..self.clone() }
-    }
-
     pub(super) fn count_handovers(&self) -> u32 {
-        self.early_handovers.last().map_or(0, Handover::get_next_epoch).max(self.get_committee().epoch)
+        self.early_handovers.last().map_or(0, Handover::get_next_epoch).max(self.get_epoch())
     }
 
     pub(super) fn receive_handover(&mut self, handover: &Handover) -> Result<Verdict, BlockError> {
         let known_count = self.count_handovers();
-        let final_epoch = self.get_committee().epoch;
+        let final_epoch = self.get_epoch();
         match handover.get_next_epoch().cmp(&(known_count + 1)) {
             Ordering::Less => return Ok(Verdict::Ignored),
             Ordering::Greater => return Ok(Verdict::Deferred),

@@ -118,7 +118,7 @@ impl Replica {
     /// Makes `snapshot`, which is later than the final head, the final head.
     pub(super) fn apply_head(&mut self, snapshot: Arc<RootSnapshot>) {
         let previous_epoch = self.get_epoch();
-        let previous_registry = self.get_final_state().registry.clone();
+        let previous_registry = self.get_final_state().registry.get_hash();
         let head = Parent::from_snapshot(&snapshot).id;
         if (head.committee_epoch, head.view) > (previous_epoch, self.view) {
             self.vote_state.witness.store_cosigned_anchors(&self.tree, self.view);
@@ -130,13 +130,11 @@ impl Replica {
         self.witnessed.take_if(|(block, _)| !self.tree.contains_block(block));
         self.vote_state.witness.prune_marks(self.tree.get_root());
         self.lock_reports.retain(|_, signed| !signed.report.is_obsolete(self.tree.get_root(), self.view));
-        if self.get_final_state().registry.committee != previous_registry.committee {
-            self.apply_committee(&previous_registry.committee);
-        }
         if head.committee_epoch != previous_epoch {
             self.lock_reports.clear();
             self.votes = Default::default();
             self.complaints.clear();
+            self.pool.readiness = Default::default();
             let root = self.tree.get_root();
             let view = if root.is_epoch_base() { get_first_view(&root.state.registry) } else { head.view };
             self.reset_view(view, None);
@@ -144,7 +142,7 @@ impl Replica {
         } else if head.view > self.view {
             self.enter_view(head.view, None);
         }
-        if self.get_final_state().registry != previous_registry {
+        if self.get_final_state().registry.get_hash() != previous_registry {
             // A retired satellite signs none later, since no peer would reveal a rollback of its disk.
             self.sign_denials();
             self.apply_registry();

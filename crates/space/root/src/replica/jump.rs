@@ -17,11 +17,10 @@ impl Replica {
     pub(super) fn select_jump(&self, peer: &mut Knowledge, own: &Progress, sends_chunks: bool) -> Message {
         let snapshot = self.get_snapshot();
         let Progress { committee_epoch, head, registry_hash, .. } = peer.progress;
-        let base = UpdateBase { position: (committee_epoch, head.height), registry_hash };
-        let known_count = snapshot.count_handovers_at(base.position).max(peer.handover_count as usize);
-        if let Some(handover) = snapshot.handovers.get(known_count) {
+        if let Some(handover) = snapshot.handovers.get(peer.handover_count.max(committee_epoch) as usize) {
             return Message::Handover(Arc::new(handover.clone()));
         }
+        let base = UpdateBase { position: (committee_epoch, head.height), registry_hash };
         let mut update = snapshot.create_update(Some(base));
         update.get_handovers_mut().into_iter().for_each(Vec::clear);
         let (update, chunks) = snapshot.split_update(update, MAX_UNCHUNKED_BYTES);
@@ -44,7 +43,7 @@ impl Replica {
         if update.head.header.get_position() <= (head.committee_epoch, head.height) {
             return Ok(Verdict::Ignored);
         }
-        let snapshot = match known_node.filter(|node| *node.state.registry.committee == *self.get_committee()) {
+        let snapshot = match known_node.filter(|node| !node.as_parent().changes_committee()) {
             Some(node) => self.tree.create_snapshot(update.head.clone(), node),
             None => match self.build_snapshot(peer, update)? {
                 Ok(snapshot) => snapshot,
@@ -91,7 +90,7 @@ impl Replica {
         }
         // A deferred message is retried often, so a forged one must not cost the work on a whole registry.
         if peer.is_some() && matches!(update.registry, RegistryUpdate::Difference { .. } | RegistryUpdate::Chunked(_)) {
-            if update.head.get_signing_epoch() > self.count_handovers() {
+            if update.head.header.committee_epoch > self.count_handovers() {
                 return Ok(Err(Verdict::Deferred));
             }
             self.verifier.verify_handovers(&known.handovers)?;

@@ -6,7 +6,6 @@ mod catch_up;
 mod chain;
 mod dispute;
 mod endorse;
-mod joint;
 mod jump;
 mod monitor;
 mod pacing;

@@ -179,7 +179,7 @@ impl Replica {
             anchors: anchors.split_inclusive(is_needed).map(merge_run).collect::<Option<_>>()?,
             links: Vec::new(),
             denials: self.list_denials(log).cloned().collect(),
-            committee: (committee.epoch != self.get_committee().epoch).then(|| committee.clone()),
+            committee: (committee.epoch != self.get_epoch()).then(|| committee.clone()),
         };
 
         let is_link_end = |anchor: &Anchor| {

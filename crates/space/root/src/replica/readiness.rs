@@ -12,7 +12,7 @@ use crate::{
     summary::Knowledge,
 };
 use orbital_protocol::*;
-use std::{cmp::Ordering, sync::Arc};
+use std::sync::Arc;
 
 impl Replica {
     pub(super) fn advance_readiness(&mut self) {
@@ -50,10 +50,8 @@ impl Replica {
 
     pub(super) fn receive_readiness(&mut self, ReadinessBatch { readiness, signatures }: &ReadinessBatch) -> Outcome {
         check_batch_size(signatures.len())?;
-        match readiness.committee_epoch.cmp(&self.get_committee().epoch) {
-            Ordering::Less => return Ok(Verdict::Ignored),
-            Ordering::Greater => return Ok(Verdict::Deferred),
-            Ordering::Equal => {}
+        if let Err(verdict) = self.check_epoch(readiness.committee_epoch) {
+            return Ok(verdict);
         }
         let subject = readiness.subject;
         let mut signatures = signatures.clone();
@@ -88,7 +86,7 @@ impl Replica {
             }
             let missing = signatures.iter().filter(|(signer, _)| !peer.readiness.contains(&(subject, **signer)));
             let signatures = collect_batch(missing.map(|(signer, signature)| (*signer, *signature)))?;
-            let readiness = Readiness { committee_epoch: self.get_committee().epoch, subject };
+            let readiness = Readiness { committee_epoch: self.get_epoch(), subject };
             Some(Message::Readiness(ReadinessBatch { readiness, signatures }))
         })
     }
@@ -130,8 +128,7 @@ impl Replica {
     }
 
     fn sign_readiness(&mut self, subject: ReadinessSubject, signer: &dyn Signer) {
-        let signature =
-            self.context.sign_bls(signer, &Readiness { committee_epoch: self.get_committee().epoch, subject });
+        let signature = self.context.sign_bls(signer, &Readiness { committee_epoch: self.get_epoch(), subject });
         self.insert_readiness(subject, vec![(self.config.node, signature)]);
     }
 

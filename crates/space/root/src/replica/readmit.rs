@@ -29,11 +29,12 @@ impl Replica {
         }
     }
 
-    /// Lists the voters' rejoin requests that are not final yet.
+    /// Lists the members' rejoin requests that are not final yet.
     pub fn list_pending_rejoins(&self) -> impl Iterator<Item = &SignedRejoin> {
-        let is_voter = |satellite| self.get_committee().get_index(satellite).is_some() || self.is_joining(satellite);
-        self.pool.list_keyed_items().filter_map(move |(_, item)| match item {
-            Item::Rejoin(signed) if is_voter(signed.request.satellite) => Some(&**signed),
+        self.pool.list_keyed_items().filter_map(|(_, item)| match item {
+            Item::Rejoin(signed) if self.get_committee().get_index(signed.request.satellite).is_some() => {
+                Some(&**signed)
+            }
             _ => None,
         })
     }
@@ -137,13 +138,7 @@ impl Replica {
         let base = self.get_view_base();
         let is_base_kept = base.view < self.view && self.tree.is_on_tip_chain(&base);
         let check = if is_base_kept { self.create_base_check() } else { self.create_tip_check() };
-        let mut binding_locks = self.adopted_locks.iter().filter(|lock| check.may_be_binding(lock));
-        // Nor can claims after a joint change protect a lock, until that change is certified.
-        let awaits_certificate =
-            check.certified.is_joint_successor(&self.get_justified_base().state.registry.committee);
-        if awaits_certificate && overriding_base.is_none() {
-            return binding_locks.next().map(|_| self.tree.get_tip_chain()[0].id);
-        }
+        let binding_locks = self.adopted_locks.iter().filter(|lock| check.may_be_binding(lock));
         binding_locks.filter_map(|lock| check.find_refused_block(lock)).min()
     }
 
@@ -190,8 +185,7 @@ impl Replica {
 
     /// A complaint binds nothing, so a satellite may sign one as soon as a readmission names it.
     pub(super) fn get_complaint_signer(&self) -> Option<Arc<dyn Signer>> {
-        let is_named =
-            || self.has_voting_key() && self.find_readmission(|readmission| self.is_named_in(readmission)).is_some();
+        let is_named = || self.find_readmission(|readmission| self.is_named_in(readmission)).is_some();
         self.get_voting_signer().or_else(|| if is_named() { self.signer.clone() } else { None })
     }
 
@@ -204,7 +198,7 @@ impl Replica {
 
     fn is_named_in(&self, readmission: &Readmission) -> bool {
         self.vote_state.is_rejoining
-            && (self.has_voting_key() || self.is_joining(self.config.node))
+            && self.has_voting_key()
             && readmission.has_request(self.config.node, &self.rejoin_nonce)
     }
 

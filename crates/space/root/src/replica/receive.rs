@@ -109,10 +109,7 @@ impl Replica {
             return Err(Verdict::Ignored);
         }
         let parent = self.tree.get_parent(&block.parent_hash).ok_or(Verdict::Deferred)?;
-        if block.view > self.view
-            || !self.is_within_window(block, parent)
-            || !block.items.iter().all(|item| self.is_item_released(item, parent))
-        {
+        if block.view > self.view || !self.is_within_window(block, parent) {
             return Err(Verdict::Deferred);
         }
         Ok(parent)
@@ -358,13 +355,7 @@ impl Replica {
         if certificate.complaint.target <= self.view {
             return Ok(Verdict::Ignored);
         }
-        let Some(committee) = self.find_signing_committee(certificate.get_signing_epoch()) else {
-            return Ok(Verdict::Deferred);
-        };
-        if !certificate.is_trusted(&committee, self.get_committee()) {
-            return Ok(Verdict::Ignored);
-        }
-        certificate.verify(&self.context, &committee)?;
+        certificate.verify(&self.context, self.get_committee())?;
         self.enter_view(certificate.complaint.target, Some(Arc::clone(certificate)));
         Ok(Verdict::Accepted)
     }
@@ -378,15 +369,10 @@ impl Replica {
             return Ok(Verdict::Ignored);
         }
         let certified_count = self.count_certified_blocks(peer, certificate);
-        let node = match certified_count {
-            0 => self.tree.get_node(&block.hash),
-            _ => self.get_batch(peer).get(certified_count - 1),
-        };
-        let Some((node, committee)) = node.zip(self.find_signing_committee(certificate.get_signing_epoch())) else {
+        if certified_count == 0 && !self.tree.contains_block(&block) {
             return Ok(Verdict::Deferred);
-        };
-        node.header.check_voters(certificate)?;
-        certificate.verify(&self.context, &committee)?;
+        }
+        certificate.verify(&self.context, self.get_committee())?;
         self.check_certified_signatures(certificate);
         if certified_count > 0 {
             self.apply_batch(peer, certified_count);
@@ -421,7 +407,6 @@ impl Replica {
             } else if block.committee_epoch == self.get_epoch()
                 && self.is_phase_relayed(phase)
                 && self.get_votes(phase).is_new(vote)
-                && !self.is_signer_of_other_head(self.get_voter_keys(vote.voter))
             {
                 new_votes.push(*vote);
             }
@@ -440,11 +425,8 @@ impl Replica {
             return Ok(verdict);
         }
         let known = self.complaints.get(complaint);
-        let is_new = |signer: NodeId| {
-            known.is_none_or(|known| !known.contains_key(&signer))
-                && !self.is_signer_of_other_head(self.get_committee().get_keys(signer))
-        };
-        let new_signatures: Vec<_> = signatures.iter().filter(|(signer, _)| is_new(*signer)).collect();
+        let new_signatures: Vec<_> =
+            signatures.iter().filter(|(signer, _)| known.is_none_or(|known| !known.contains_key(signer))).collect();
         if new_signatures.is_empty() || !self.is_complaint_current(complaint) {
             return Ok(Verdict::Ignored);
         }
@@ -494,13 +476,13 @@ impl Replica {
         }
     }
 
-    /// Verifies signatures of voters in one batch.
+    /// Verifies signatures of committee members in one batch.
     pub(super) fn verify_signatures<S: Statement>(
         &self,
         signatures: impl Iterator<Item = (NodeId, S, BlsSignature)>,
     ) -> Result<(), CertificateError> {
         let create_claim = |(signer, statement, signature)| {
-            let keys = self.get_voter_keys(signer).ok_or(CertificateError::InvalidSigner)?;
+            let keys = self.get_committee().get_keys(signer).ok_or(CertificateError::InvalidSigner)?;
             Ok(self.context.create_claim(&keys.bls, &statement, &signature))
         };
         let claims: Vec<_> = signatures.map(create_claim).collect::<Result<_, _>>()?;

@@ -45,7 +45,6 @@ impl Replica {
             return Err(RestoreError::WrongOwner { node: stored.node, genesis_hash: stored.genesis_hash });
         }
         self.verifier.verify_snapshot(&stored.snapshot)?;
-        self.pool.set_committee(&stored.snapshot.state.registry.committee);
         self.tree = BlockTree::new(stored.snapshot);
         self.view = stored.view;
         self.view_certificate = stored.view_certificate;
@@ -182,9 +181,11 @@ impl Replica {
         if self.vote_state.is_suspended() || !self.config.node.is_satellite() {
             return;
         }
-        let epoch = certificate.get_signing_epoch();
-        let committee = self.find_signing_committee(epoch).or_else(|| self.verifier.get_committee(epoch).ok());
-        let Some(index) = committee.and_then(|committee| committee.get_joint_index(self.config.node)) else { return };
+        let committee = match certificate.committee_epoch == self.get_epoch() {
+            true => Ok(self.get_final_state().registry.committee.clone()),
+            false => self.verifier.get_committee(certificate.committee_epoch),
+        };
+        let Some(index) = committee.ok().and_then(|committee| committee.get_index(self.config.node)) else { return };
         let Some(group) = certificate.groups.iter().find(|group| group.signers.contains_index(index)) else { return };
         let block = BlockId { height: certificate.height + u64::from(group.offset), ..certificate.compute_block_id() };
         if self.vote_state.is_beyond_last_vote(VoteStatement { phase: certificate.phase, block }) {

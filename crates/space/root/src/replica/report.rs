@@ -11,7 +11,7 @@ impl Replica {
         if !self.has_witness_votes() || !self.is_report_new(self.config.node, version) || !self.is_lock_report_due() {
             return;
         }
-        let Some(signer) = self.get_joint_signer() else { return };
+        let Some(signer) = self.get_voting_signer() else { return };
         let is_active = |lock: &&CheckpointLock| self.get_final_state().get_active_validators(lock.get_log()).is_some();
         let mut locks = self.vote_state.witness.locks.clone();
         if self.vote_state.is_readmitted {
@@ -42,7 +42,6 @@ impl Replica {
         if !self.has_witness_votes()
             || !self.is_report_new(signed.signer, report.version)
             || report.is_obsolete(self.tree.get_root(), self.view)
-            || self.is_signer_of_other_head(self.get_voter_keys(signed.signer))
         {
             return Ok(Verdict::Ignored);
         }
@@ -54,10 +53,7 @@ impl Replica {
             return Ok(Verdict::Deferred);
         }
         report.check_structure()?;
-        let keys = self.get_voter_keys(signed.signer).ok_or(CertificateError::InvalidSigner)?;
-        if !self.context.verify_ed25519(&keys.ed25519, report, &signed.signature) {
-            return Err(CertificateError::InvalidSignature.into());
-        }
+        registry.committee.verify_member_signature(&self.context, signed.signer, report, &signed.signature)?;
         for (lock, validators) in report.locks.iter().zip(validator_sets) {
             if let Some(certificate) = lock.get_certificate().filter(|certificate| !self.pool.is_verified(certificate))
             {
@@ -94,11 +90,8 @@ impl Replica {
         !has_unknown_lock || supporters.count() >= self.get_committee().get_quorum_size()
     }
 
-    /// Lists those of members, which the thresholds count.
     fn list_view_reports(&self) -> impl Iterator<Item = &LockReport> {
-        let reports =
-            self.lock_reports.values().filter(|signed| self.get_committee().get_index(signed.signer).is_some());
-        reports.map(|signed| &signed.report).filter(|report| report.version.view == self.view)
+        self.lock_reports.values().map(|signed| &signed.report).filter(|report| report.version.view == self.view)
     }
 
     fn is_report_new(&self, signer: NodeId, version: ReportVersion) -> bool {

@@ -144,7 +144,6 @@ impl Replica {
             if session.handle_timeout(self.now) {
                 let mut knowledge = Knowledge::default();
                 knowledge.progress = Progress { committee_epoch, registry_hash, ..Progress::default() };
-                knowledge.handover_count = self.tree.get_root().state.registry.committee.epoch;
                 // A hash of the time is independent of the periods of any plan.
                 let draw = Hash::compute(&self.now.0.to_le_bytes()).0[0];
                 session.is_sending_all_blocks = is_stalled && draw.is_multiple_of(2);
@@ -314,14 +313,8 @@ impl Replica {
     }
 
     fn select_head(&self, peer: &mut Knowledge, own: &Progress, limits: SendLimits) -> Message {
-        let snapshot = self.get_snapshot();
-        let Progress { committee_epoch, head, registry_hash, .. } = peer.progress;
-        // After a joint change, the peer can have the block but not the committee that has signed.
-        let has_committee = registry_hash == own.registry_hash
-            || snapshot.count_handovers_at((committee_epoch, head.height))
-                >= snapshot.head.get_signing_epoch() as usize;
-        match &snapshot.head.certificate {
-            Some(certificate) if has_committee && peer.has_block(&certificate.compute_block_id()) => {
+        match &self.get_snapshot().head.certificate {
+            Some(certificate) if peer.has_block(&certificate.compute_block_id()) => {
                 peer.record_head(own);
                 Message::Certificate(Arc::new(certificate.clone()))
             }

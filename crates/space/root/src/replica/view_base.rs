@@ -35,23 +35,8 @@ impl Replica {
         let mut locks = self.list_known_locks();
         locks.retain(|(lock, check)| check.may_be_binding(lock));
         let is_allowed = |parent: &Parent<'_>| locks.iter().all(|(lock, check)| check.allows_parent(lock, *parent));
-        let mut candidates = [tip, highest_voted].into_iter().filter_map(|block| self.find_extensible_ancestor(&block));
+        let mut candidates = [tip, highest_voted].into_iter().filter_map(|block| self.tree.get_parent(&block.hash));
         candidates.find(is_allowed).map_or(base, |parent| parent.id)
-    }
-
-    /// Returns `block`, or its last ancestor before a joint change above the view's base for which only the next committee has
-    /// lacked a quorum. Any other change can be about to get its certificate, whose locks would refuse the view.
-    fn find_extensible_ancestor(&self, block: &BlockId) -> Option<Parent<'_>> {
-        let committee = &self.get_view_parent().state.registry.committee;
-        let ancestry = self.tree.list_ancestry(&block.hash);
-        let change = ancestry.take_while(|node| node.as_parent().is_joint_successor(committee)).last();
-        let change = change.filter(|change| {
-            let votes =
-                self.get_votes(Phase::Prepare).list_votes().filter(|vote| committee.get_index(vote.voter).is_some());
-            let supporters = votes.filter(|vote| self.tree.is_ancestor(&change.id, &vote.statement.block));
-            supporters.count() >= committee.get_quorum_size()
-        });
-        self.tree.get_parent(change.map_or(&block.hash, |node| &node.header.parent_hash))
     }
 
     /// Returns the block from which a new view must descend: the certified block, or the base of a readmission that
@@ -92,7 +77,7 @@ impl Replica {
                     certificates.push(candidate.clone());
                 }
             }
-            certificates.truncate(tip.state.registry.committee.count_lock_holders());
+            certificates.truncate(self.get_committee().members.len());
             let claims = Claims::new(log, certificates);
             if claims.certificates != state.dispute.get_claims() {
                 items.push(Item::Claims(Arc::new(claims)));
@@ -115,7 +100,7 @@ impl Replica {
         held_locks.chain(self.list_readmitted_locks().into_iter().map(|lock| (lock, base_check))).collect()
     }
 
-    /// Lists each voter's newest known lock on each log, and then those of the witness certificate's signers.
+    /// Lists each satellite's newest known lock on each log, and then those of the witness certificate's signers.
     pub(super) fn list_held_locks(&self) -> Vec<CheckpointLock> {
         let list_block_locks = |block: BlockId| {
             let node = self.tree.get_node(&block.hash);
@@ -126,9 +111,7 @@ impl Replica {
         let voted = (self.get_votes(Phase::Witness).list_votes())
             .flat_map(|vote| list_block_locks(vote.statement.block).map(|lock| (vote.voter, lock)));
         let mut newest_locks: BTreeMap<(NodeId, LogId), CheckpointLock> = BTreeMap::new();
-        let committees = [self.get_committee(), &self.get_view_parent().state.registry.committee];
-        let is_voter = |satellite| committees.iter().any(|committee| committee.get_index(satellite).is_some());
-        for (satellite, lock) in reported.chain(voted).filter(|(satellite, _)| is_voter(*satellite)) {
+        for (satellite, lock) in reported.chain(voted) {
             let key = (satellite, lock.get_log());
             if newest_locks.get(&key).is_none_or(|known| known.get_block() < lock.get_block()) {
                 newest_locks.insert(key, lock);

@@ -37,7 +37,7 @@ impl Replica {
 
     pub(super) fn cast_votes(&mut self) {
         let deadline = self.vote_deadline.take();
-        let Some(signer) = self.get_joint_signer() else { return };
+        let Some(signer) = self.get_voting_signer() else { return };
         if Phase::ALL.into_iter().all(|phase| self.select_vote(phase).is_none()) {
             return;
         }

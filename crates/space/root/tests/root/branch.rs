@@ -41,17 +41,7 @@ impl Forge {
         anchors: &[Anchor],
         kept: Option<EndorsedAnchor>,
     ) -> Ruling {
-        self.assemble_ruling_of(&self.genesis.registry.committee, denials, anchors, kept)
-    }
-
-    /// The same with `denials` of the members of `committee`.
-    pub fn assemble_ruling_of(
-        &self,
-        committee: &Committee,
-        denials: &[SignedDenial],
-        anchors: &[Anchor],
-        kept: Option<EndorsedAnchor>,
-    ) -> Ruling {
+        let committee = &self.genesis.registry.committee;
         let mut groups = vec![Bitmap::create_empty(committee.members.len()); 1 + anchors.len()];
         for signed in denials {
             let group_index = signed.get_denial().exception.map_or(0, |checkpoint| {

@@ -56,24 +56,8 @@ impl Forge {
         Self::new(&Self::create_small_spec(lock_rule))
     }
 
-    /// No committee change of it is joint.
-    pub fn create_small_in_format_4() -> Self {
-        Self::new(&FleetSpec { format: FleetFormat::V4, ..Self::create_small_spec(LockRule::Unlock) })
-    }
-
     pub fn create_small_spec(lock_rule: LockRule) -> FleetSpec {
         FleetSpec { proposers: vec![NodeId(4)], ..crate::network::create_spec(4, 8, lock_rule) }
-    }
-
-    /// Makes the other satellites of genesis candidates.
-    pub fn select_members(mut self, members: &[u16]) -> Self {
-        let genesis = &mut self.fleet.genesis;
-        let mut committee = Committee::clone(&genesis.registry.committee);
-        committee.candidates = committee.members.extract_if(.., |member| !members.contains(&member.id.0)).collect();
-        genesis.registry =
-            Hashed::new(Registry { committee: Hashed::new(committee), ..Registry::clone(&genesis.registry) });
-        self.fleet.context = genesis.create_context(Arc::clone(&self.fleet.context.scheme));
-        Self::from_fleet(self.fleet)
     }
 
     /// Returns the endorsement of `checkpoint` for a child of a block with `state`, if its committee has endorsers.

@@ -53,9 +53,8 @@ fn launch_retire_and_rekey_satellites() {
 
 #[test]
 fn finalize_a_committee_change_across_a_view_change() {
-    let [reports, unlock] = [LockRule::Reports, LockRule::Unlock].map(|lock_rule| create_spec(7, 2, lock_rule));
-    for spec in [reports, FleetSpec { format: FleetFormat::V4, ..unlock.clone() }, unlock] {
-        let mut network = Network::start(&spec, 200, 2);
+    for lock_rule in [LockRule::Reports, LockRule::Unlock] {
+        let mut network = Network::start(&create_spec(7, 2, lock_rule), 200, 2);
         submit_operation(&mut network, 0, vec![GovernanceAction::RetireSatellite { id: NodeId(7) }]);
         // No block of the first view of the first committee gets a commit certificate.
         network.filter = Box::new(|_, _, _, message| {
@@ -66,7 +65,7 @@ fn finalize_a_committee_change_across_a_view_change() {
             !matches!(message, Message::Votes(votes) if votes.iter().any(is_blocked))
         });
         network.run_for_hours(1);
-        network.wait_until(150, |network| network.get_replica(1001).get_final_state().registry.committee.epoch == 1);
+        network.wait_until(150, |network| network.get_replica(1001).get_status().committee_epoch == 1);
         assert_eq!(network.get_replica(1001).get_snapshot().handovers[0].head.header.view, create_view(2));
         network.wait_for_finality(36);
     }

@@ -6,7 +6,6 @@ mod direct_passes;
 mod earlier_release;
 mod forge;
 mod governance;
-mod joint_change;
 mod large_ruling;
 mod large_state;
 mod limits;

@@ -112,41 +112,7 @@ fn accept_the_readiness_of_a_candidate_whose_clock_is_up_to_four_hours_ahead() {
     }
 }
 
-/// A faulty proposer that uses old signatures of readiness causes the same.
-#[test]
-fn abandon_admission_of_candidates_that_fail_before_they_vote() {
-    let mut network = start_network(&create_spec(4, 2, LockRule::Unlock), 7);
-    network.filter = Box::new(|_, sender, _, message| {
-        !matches!(message, Message::Votes(_)) || !list_satellites(5..=7).contains(&sender)
-    });
-    network.start_nodes(&list_satellites(5..=7));
-    submit_launch(&mut network, 5..=7);
-    network.wait_until(96, |network| network.get_replica(PEER.0).get_tip().state.registry.committee.members.len() == 7);
-    network.stop_nodes(&list_satellites(5..=7));
-    network.wait_for_finality(120);
-    assert_progress(&mut network);
-    assert_eq!(get_committee(&network).members.len(), 4);
-
-    network.filter = Box::new(|_, _, _, _| true);
-    network.start_nodes(&list_satellites(5..=7));
-    network.wait_until(96, |network| get_committee(network).members.len() == 7);
-    assert_progress(&mut network);
-}
-
-#[test]
-fn register_admit_and_retire_by_joint_changes_in_one_view() {
-    let mut network = start_network(&create_spec(7, 2, LockRule::Unlock), 9);
-    network.start_nodes(&list_satellites(8..=9));
-    submit_launch(&mut network, 8..=9);
-    submit_retirement(&mut network, 1..=2);
-    network.wait_until(120, |network| get_committee(network).epoch == 3);
-    let head = network.get_replica(PEER.0).get_snapshot();
-    assert!(head.handovers.iter().all(|handover| handover.head.is_joint()) && head.head.header.committee_epoch == 0);
-    assert_eq!((get_committee(&network).members.len(), network.get_highest_view()), (7, create_view(1)));
-    assert_progress(&mut network);
-}
-
-/// One of them has voted for the change. See `journal/bug-admission-of-dead-candidates.md`.
+/// See `journal/bug-admission-of-dead-candidates.md`.
 #[test]
 #[should_panic(expected = "the root has halted")]
 fn keep_finalizing_after_candidates_fail_during_their_admission() {

@@ -218,7 +218,7 @@ fn vote_against_the_lock_only_on_a_certificate_from_a_higher_view() {
 
 #[test]
 fn vote_only_for_empty_blocks_after_a_committee_change() {
-    let forge = Forge::create_small_in_format_4();
+    let forge = Forge::create_small(LockRule::Unlock);
     let mut replica = forge.start_voter(StoredState::Provisioned);
     let operation = forge.fleet.sign_governance(0, vec![GovernanceAction::RetireSatellite { id: NodeId(2) }]);
     let change = forge.build_block(&forge.get_genesis_block(), 1, vec![Item::Governance(operation.into())]);

@@ -181,7 +181,7 @@ fn exceed_pass_limit_only_for_the_registry_of_a_one_way_pass() {
         sender.set_budget_state(peer, BudgetState::AtPassLimit);
         let mut receiver = forge.start_node(peer, StoredState::Provisioned);
         std::iter::from_fn(|| sender.poll_message(now, peer)).for_each(|message| deliver(&mut receiver, message));
-        assert_eq!(receiver.get_final_state().registry.committee.epoch, expected_epoch, "is_one_way {is_one_way}");
+        assert_eq!(receiver.get_status().committee_epoch, expected_epoch, "is_one_way {is_one_way}");
     }
 }
 

@@ -31,7 +31,6 @@ static FORGE: SelectedForge = SelectedForge;
 
 thread_local! {
     static IS_PLAIN_MODE: Cell<bool> = const { Cell::new(false) };
-    static HAS_FORMAT_4: Cell<bool> = const { Cell::new(false) };
 }
 
 /// A fleet with endorsers, unless the test holds a [`PlainMode`].
@@ -45,26 +44,8 @@ impl Deref for SelectedForge {
         static PLAIN: LazyLock<Forge> = LazyLock::new(|| {
             Forge::new(&FleetSpec { finality: FinalityMode::Witness, ..Forge::create_small_spec(LockRule::Unlock) })
         });
-        static FORMAT_4: LazyLock<Forge> = LazyLock::new(Forge::create_small_in_format_4);
-        match () {
-            () if IS_PLAIN_MODE.get() => &PLAIN,
-            () if HAS_FORMAT_4.get() => &FORMAT_4,
-            () => &ENDORSED,
-        }
+        if IS_PLAIN_MODE.get() { &PLAIN } else { &ENDORSED }
     }
-}
-
-/// Runs `test` on a fleet in format 4, in which no committee change is joint.
-fn run_in_format_4(test: impl FnOnce()) {
-    HAS_FORMAT_4.set(true);
-    let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(test));
-    HAS_FORMAT_4.set(false);
-    result.unwrap_or_else(|panic| std::panic::resume_unwind(panic));
-}
-
-fn run_in_both_formats(test: impl Fn()) {
-    run_in_format_4(&test);
-    test();
 }
 
 struct PlainMode;

@@ -1,6 +1,6 @@
 //! One production replica as a memoized automaton, and the actions with which the adversary drives it.
 
-use super::{REJOIN_KINDS, log_change::FORKED_CENTER_INDEX, shape::BlockKind, signers::*, tree::*};
+use super::{REJOIN_KINDS, log_change::FORKED_CENTER_INDEX, shape::BlockKind, tree::*};
 use crate::forge::*;
 use orbital_protocol::*;
 use orbital_root::*;
@@ -33,13 +33,13 @@ pub enum Action {
     Certify {
         phase: Phase,
         block: usize,
-        signers: Signers,
+        signer_count: usize,
     },
     /// Presents votes of any phase as a proof of finality.
     Finalize {
         phase: Phase,
         block: usize,
-        signers: Signers,
+        signer_count: usize,
     },
 }
 
@@ -55,10 +55,9 @@ pub struct History {
     is_wiped: bool,
 }
 
-impl History {
-    pub fn has_vote(&self, phase: Phase, block: usize) -> bool {
-        self.supported_blocks[phase as usize] >> block & 1 == 1
-    }
+/// Counts the Byzantine satellite too.
+pub fn count_signers(histories: [&History; 3], phase: Phase, block: usize) -> usize {
+    1 + histories.iter().filter(|history| history.supported_blocks[phase as usize] >> block & 1 == 1).count()
 }
 
 pub struct LocalState {
@@ -168,8 +167,7 @@ impl<'a> Automaton<'a> {
         }
         let tree = self.tree;
         let state = &self.states[state_index as usize];
-        let mut replica =
-            if tree.has_joint_change() { state.replica.clone_with_own_verifier() } else { state.replica.clone() };
+        let mut replica = state.replica.clone();
         let mut disk = state.disk.clone();
         let mut history = state.history.clone();
         let node = history.node;
@@ -180,7 +178,7 @@ impl<'a> Automaton<'a> {
                 replica =
                     tree.forge.start_node(node, disk.clone().map_or(StoredState::Provisioned, StoredState::Restored));
             }
-            Action::Wipe if node == WIPED_SATELLITE && !history.is_wiped && !tree.has_joint_change() => {
+            Action::Wipe if node == WIPED_SATELLITE && !history.is_wiped => {
                 replica = tree.forge.start_node(node, StoredState::Lost);
                 disk = None;
                 history.is_wiped = true;
@@ -196,12 +194,12 @@ impl<'a> Automaton<'a> {
                 deliver(&mut replica, tree.forge.sign_block(&tree.blocks[block], justification));
             }
             Action::ProveEquivocation { block } => deliver(&mut replica, tree.prove_equivocation(block)),
-            Action::Certify { phase, block, signers } => {
-                let certificate = tree.certify_block(phase, block, node, signers);
+            Action::Certify { phase, block, signer_count } => {
+                let certificate = tree.certify_block(phase, block, node, signer_count);
                 deliver(&mut replica, Message::Certificate(Arc::new(certificate)));
             }
-            Action::Finalize { phase, block, signers } => {
-                deliver(&mut replica, tree.create_jump(phase, block, node, signers))
+            Action::Finalize { phase, block, signer_count } => {
+                deliver(&mut replica, tree.create_jump(phase, block, node, signer_count))
             }
         }
         // A refused message leads back to the interned state, which has not kept it for later.
@@ -230,8 +228,8 @@ impl<'a> Automaton<'a> {
         }
         signed_reports.sort_by_key(|signed| signed.signer);
         let is_epoch_base = base == 0 || self.tree.blocks[base].header.committee_epoch != reports[0].0.committee_epoch;
-        let certificate = (!is_epoch_base)
-            .then(|| self.tree.certify_block(Phase::Prepare, base, receiver, Signers::Count(signer_count)));
+        let certificate =
+            (!is_epoch_base).then(|| self.tree.certify_block(Phase::Prepare, base, receiver, signer_count));
         Justification::aggregate(&self.tree.forge.fleet.context, certificate, &signed_reports).unwrap()
     }
 
@@ -249,15 +247,12 @@ impl<'a> Automaton<'a> {
                 continue;
             }
             actions.push(Action::Propose { block, justification: None });
-            let list_signers = |phase| self.tree.list_available_signers(histories, phase, block).into_iter();
-            let certify_block =
-                |phase| list_signers(phase).map(move |signers| Action::Certify { phase, block, signers });
-            let finalize_block =
-                |phase| list_signers(phase).map(move |signers| Action::Finalize { phase, block, signers });
-            actions.extend(certify_block(Phase::Prepare).chain(finalize_block(Phase::Commit)));
+            let certify_block = |phase| Action::Certify { phase, block, signer_count: count_signers(phase, block) };
+            let finalize_block = |phase| Action::Finalize { phase, block, signer_count: count_signers(phase, block) };
+            actions.extend([certify_block(Phase::Prepare), finalize_block(Phase::Commit)]);
             if self.tree.has_witness_votes() {
                 if self.has_optional_actions {
-                    actions.extend(certify_block(Phase::Witness).chain(finalize_block(Phase::Witness)));
+                    actions.extend([certify_block(Phase::Witness), finalize_block(Phase::Witness)]);
                     actions.push(Action::ProveEquivocation { block });
                 }
                 continue;

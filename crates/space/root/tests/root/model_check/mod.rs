@@ -14,7 +14,6 @@
 //! and those of every endorser.
 
 mod automaton;
-mod joint_change;
 mod log_change;
 mod readmission;
 mod resumption;
@@ -22,7 +21,6 @@ mod root_finality;
 mod ruling;
 mod search;
 mod shape;
-mod signers;
 mod tree;
 mod two_phase;
 mod witness;

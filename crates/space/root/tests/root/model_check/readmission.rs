@@ -10,12 +10,11 @@
 //! signatures before the wipe decide what had to be kept, and which certificates the adversary can still present.
 
 use super::{
-    automaton::History,
+    automaton::{History, count_signers},
     log_change::*,
     resumption::{HONEST_TERM, Resumption},
     root_finality::FinalityCheck,
     shape::{BlockKind, BlockSpec},
-    signers::{Signers, count_signers},
     tree::*,
 };
 use crate::forge::*;
@@ -126,7 +125,7 @@ fn list_certifiable_blocks(tree: &ModelTree<'_>, fleet: &Resumption<'_>) -> Vec<
         for (replica, node) in replicas.iter_mut().zip((1..).map(NodeId)) {
             messages.iter().for_each(|message| deliver(replica, message.clone()));
             if let Some(block) = certified_block {
-                let certificate = tree.certify_block(Phase::Prepare, block, node, Signers::Count(QUORUM_SIZE));
+                let certificate = tree.certify_block(Phase::Prepare, block, node, QUORUM_SIZE);
                 deliver(replica, Message::Certificate(Arc::new(certificate)));
             }
         }

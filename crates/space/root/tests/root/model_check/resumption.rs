@@ -46,12 +46,6 @@ pub fn resume_root(
     mut replicas: Vec<(NodeId, Replica)>,
     has_false_report: bool,
 ) -> Result<ResumedRoot, Vec<Status>> {
-    if tree.has_joint_change() {
-        let replicas = replicas.into_iter().map(|(node, replica)| (node, replica.clone_with_own_verifier()));
-        let mut resumption = Resumption::with_distinct_keys(tree, replicas);
-        resumption.exchange_messages();
-        return resumption.resume_root(HONEST_TERM);
-    }
     // A rejoining satellite counts toward `f`, so the Byzantine satellite copies an intact one instead. So does one with
     // an unknown lock on the honest log, and under `Reports` one that has its disk back while its request is not final.
     let has_open_request = tree.forge.genesis.registry.parameters.lock_rule == LockRule::Reports
@@ -105,9 +99,8 @@ impl<'a> Resumption<'a> {
                 let head = Arc::clone(self.gateway.get_snapshot());
                 return Ok(ResumedRoot { head, has_failed_view: term > first_term });
             }
-            for replica in self.list_replicas().filter(|replica| {
-                !matches!(replica.get_voting_status(), VotingStatus::Rejoining | VotingStatus::Candidate)
-            }) {
+            for replica in self.list_replicas().filter(|replica| replica.get_voting_status() != VotingStatus::Rejoining)
+            {
                 let shape = &self.tree.shape;
                 assert!(self.has_deadline(replica), "no deadline ends {:?} with shape {shape:?}", replica.get_status());
             }
@@ -182,10 +175,7 @@ impl<'a> Resumption<'a> {
 
     fn has_resumed(&self) -> bool {
         let head = self.gateway.get_final_state();
-        let has_head = |replica: &Replica| {
-            (replica.is_voting() || replica.get_voting_status() == VotingStatus::Candidate)
-                && replica.get_final_state() == head
-        };
+        let has_head = |replica: &Replica| replica.is_voting() && replica.get_final_state() == head;
         head.get_log_size(get_log(PROPOSER_CENTER_INDEX)) > 0
             && self.gateway.get_tip().state == head
             && self.gateway.list_pending_items().is_empty()
@@ -295,7 +285,6 @@ fn convert_for_satellite(tree: &ModelTree<'_>, receiver: NodeId, message: &Messa
             return None;
         }
         Message::LockReport(signed) if signed.signer == receiver => return None,
-        _ if tree.has_joint_change() => return Some(message),
         Message::Certificate(certificate) => Arc::make_mut(certificate),
         Message::Jump(update) => Arc::make_mut(update).head.certificate.as_mut()?,
         _ => return Some(message),

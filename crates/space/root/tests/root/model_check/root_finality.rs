@@ -3,10 +3,9 @@
 //! The production verifier decides which votes prove a checkpoint, and the production state which denials make a ruling.
 
 use super::{
-    automaton::History,
+    automaton::{History, count_signers},
     log_change::*,
     ruling::{Denials, list_rulings},
-    signers::Signers,
     tree::*,
 };
 use crate::{branch::is_consistent, forge::*};
@@ -16,30 +15,25 @@ use std::collections::{BTreeSet, HashMap};
 pub struct FinalityCheck<'a> {
     tree: &'a ModelTree<'a>,
     proofs: Vec<AnchorProof>,
-    /// The commit votes with which the verifier accepts each block.
-    final_signers: Vec<(usize, Signers)>,
     /// The branches at which a ruling can end the forked log, by closing block.
     ruled_branches: HashMap<(usize, Denials), BTreeSet<&'static str>>,
     pub has_witnessed_anchor: bool,
 }
 
-/// Votes of one phase with which the verifier accepts the anchor of `log` in `block`.
+/// The fewest votes of one phase with which the verifier accepts the anchor of `log` in `block`.
 #[derive(Debug, Clone, Copy)]
 struct AnchorProof {
     block: usize,
     log: LogId,
     branch: &'static str,
     phase: Phase,
-    signers: Signers,
+    signer_count: usize,
 }
 
 impl<'a> FinalityCheck<'a> {
     pub fn new(tree: &'a ModelTree<'a>) -> Self {
         let proofs = if tree.has_witness_votes() { list_anchor_proofs(tree) } else { Vec::new() };
-        let list_cases = |block| tree.list_possible_signers().into_iter().map(move |signers| (block, signers));
-        let cases = (1..tree.blocks.len()).flat_map(list_cases);
-        let final_signers = cases.filter(|&(block, signers)| tree.is_final(block, signers)).collect();
-        Self { tree, proofs, final_signers, ruled_branches: HashMap::new(), has_witnessed_anchor: false }
+        Self { tree, proofs, ruled_branches: HashMap::new(), has_witnessed_anchor: false }
     }
 
     pub fn has_ruling(&self) -> bool {
@@ -50,28 +44,20 @@ impl<'a> FinalityCheck<'a> {
     pub fn check_histories(&mut self, histories: [&History; 3]) -> Result<(), String> {
         let proofs = self.list_available_proofs(histories);
         self.has_witnessed_anchor |= proofs.iter().any(|proof| proof.phase == Phase::Witness);
-        let is_final = |&block: &usize| {
-            let signers = self.tree.list_available_signers(histories, Phase::Commit, block);
-            signers.into_iter().any(|signers| self.final_signers.contains(&(block, signers)))
-        };
-        let final_blocks = Vec::from_iter((1..self.tree.blocks.len()).filter(is_final));
-        let mut denials = histories.map(|history| (history.node, history.denials.clone()));
-        if !self.tree.has_joint_change() {
-            denials.iter_mut().zip(1..).for_each(|((signer, _), number)| *signer = NodeId(number));
-        }
         for proof in &proofs {
             let is_conflict =
                 |other: &&AnchorProof| other.log == proof.log && !is_consistent(other.branch, proof.branch);
             if let Some(other) = proofs.iter().find(is_conflict) {
                 return Err(format!("two branches are root-final: {proof:?} and {other:?}"));
             }
-            for &block in &final_blocks {
+            let blocks = 1..self.tree.blocks.len();
+            for block in blocks.filter(|&block| count_signers(histories, Phase::Commit, block) >= QUORUM_SIZE) {
                 let TestBlock { header, state, .. } = &self.tree.blocks[block];
                 self.check_head(proof, header, state).map_err(|error| format!("final block {block} {error}"))?;
                 if !state.chain.logs[&proof.log].is_tail_undecided() {
                     continue;
                 }
-                let entry = self.ruled_branches.entry((block, denials.clone()));
+                let entry = self.ruled_branches.entry((block, histories.map(|history| history.denials.clone())));
                 let branches = entry.or_insert_with_key(|(_, denials)| list_rulings(self.tree, state, denials));
                 if let Some(branch) = branches.iter().find(|branch| !branch.starts_with(proof.branch)) {
                     return Err(format!("a ruling for {branch:?} after final block {block} orphans {proof:?}"));
@@ -112,26 +98,21 @@ impl<'a> FinalityCheck<'a> {
     }
 
     fn list_available_proofs(&self, histories: [&History; 3]) -> Vec<AnchorProof> {
-        let mut signers = HashMap::new();
-        let is_available = |proof: &AnchorProof| {
-            let list_signers = || self.tree.list_available_signers(histories, proof.phase, proof.block);
-            signers.entry((proof.phase, proof.block)).or_insert_with(list_signers).contains(&proof.signers)
-        };
-        self.proofs.iter().copied().filter(is_available).collect()
+        let proofs = self.proofs.iter().copied();
+        proofs.filter(|proof| count_signers(histories, proof.phase, proof.block) >= proof.signer_count).collect()
     }
 
     fn check_head(&self, proof: &AnchorProof, header: &BlockHeader, state: &RootState) -> Result<(), String> {
         let branch = get_branch(state, proof.log);
         let log_state = &state.chain.logs[&proof.log];
-        let BlockHeader { committee_epoch, view, ref voters, .. } = self.tree.blocks[proof.block].header;
+        let BlockHeader { committee_epoch, view, .. } = self.tree.blocks[proof.block].header;
         let violation = if branch.starts_with(proof.branch) {
             return Ok(());
         } else if !proof.branch.starts_with(branch) {
             "conflicts with"
         } else if log_state.is_tail_orphaned() {
             "orphans"
-        } else if state.registry.committee.epoch > committee_epoch + voters.epoch_offset && log_state.status.is_active()
-        {
+        } else if state.registry.committee.epoch > committee_epoch && log_state.status.is_active() {
             "changes the committee without"
         } else if (header.committee_epoch, header.view) > (committee_epoch, view) && !log_state.is_disputed() {
             "is of a later view and omits"
@@ -145,20 +126,24 @@ impl<'a> FinalityCheck<'a> {
 fn list_anchor_proofs(tree: &ModelTree<'_>) -> Vec<AnchorProof> {
     let mut proofs = Vec::new();
     for block in 1..tree.blocks.len() {
-        let state = &tree.blocks[block].state;
+        let TestBlock { header, state, .. } = &tree.blocks[block];
+        let verifier = tree.forge.fleet.create_verifier();
+        if header.committee_epoch > 0 {
+            verifier.verify_handovers(&[tree.create_handover(block)]).unwrap();
+        }
         for log in [FORKED_CENTER_INDEX, HONEST_CENTER_INDEX].map(get_log) {
             let branch = get_branch(state, log);
             if branch.is_empty() {
                 continue;
             }
             for phase in Phase::ALL {
-                let is_accepted = |&signers: &Signers| {
-                    let head = tree.certify_header(phase, block, INTACT_SATELLITE, signers);
+                let is_accepted = |&signer_count: &usize| {
+                    let head = tree.certify_header(phase, block, INTACT_SATELLITE, signer_count);
                     let snapshot = RootSnapshot::new(Vec::new(), head, state.clone());
-                    snapshot.prove_record(log).unwrap().verify_anchor(&tree.verifiers[block]).is_ok()
+                    snapshot.prove_record(log).unwrap().verify_anchor(&verifier).is_ok()
                 };
-                let accepted_signers = tree.list_possible_signers().into_iter().filter(is_accepted);
-                proofs.extend(accepted_signers.map(|signers| AnchorProof { block, log, branch, phase, signers }));
+                let signer_count = (1..=SATELLITE_COUNT).find(is_accepted);
+                proofs.extend(signer_count.map(|signer_count| AnchorProof { block, log, branch, phase, signer_count }));
             }
         }
     }

@@ -1,23 +1,24 @@
 //! The rulings that the adversary can assemble from the denials of one state.
 
-use super::{log_change::*, signers::BYZANTINE_SATELLITE, tree::*};
+use super::{log_change::*, tree::*};
 use crate::forge::*;
 use orbital_protocol::*;
 use std::collections::BTreeSet;
 
 /// The encoded denials that each honest satellite has signed.
-pub type Denials = [(NodeId, BTreeSet<Vec<u8>>); 3];
+pub type Denials = [BTreeSet<Vec<u8>>; 3];
 
 /// The anchors that a ruling can have, valid or not.
 const RULING_PATHS: &[&[&str]] = &[&[], &["a"], &["aa"], &["ab"], &["b"], &["a", "aa"], &["a", "ab"], &["b", "aa"]];
+const BYZANTINE_SATELLITE: NodeId = NodeId(SATELLITE_COUNT as u16);
 
 /// Lists the branches at which any selection of the honest denials, with any Byzantine one, ends the forked log.
 pub fn list_rulings(tree: &ModelTree<'_>, state: &RootState, denials: &Denials) -> BTreeSet<&'static str> {
     let log = get_log(FORKED_CENTER_INDEX);
     let mut selections = vec![Vec::new()];
-    for (signer, denials) in denials {
+    for (signer, denials) in (1..).map(NodeId).zip(denials) {
         let earlier_selections = selections.clone();
-        for denial in denials.iter().map(|denial| [(*signer, denial.as_slice())]) {
+        for denial in denials.iter().map(|denial| [(signer, denial.as_slice())]) {
             selections.extend(earlier_selections.iter().map(|denials| [&denials[..], &denial].concat()));
         }
     }
@@ -57,14 +58,10 @@ fn apply_rulings(
         signer,
         signature: tree.sign_statement(committee.epoch, signer, &denial),
     };
-    let denials = denials.chain([(BYZANTINE_SATELLITE, byzantine_denial)]);
-    let denials = Vec::from_iter(denials.filter(|(signer, _)| committee.get_index(*signer).is_some()).map(sign_denial));
-    if denials.is_empty() {
-        return Vec::new();
-    }
+    let denials = Vec::from_iter(denials.chain([(BYZANTINE_SATELLITE, byzantine_denial)]).map(sign_denial));
     let difference = Difference::compute(&codec::encode(&state.registry.committee), &codec::encode(committee));
     let apply_ruling = |kept| {
-        let ruling = tree.forge.assemble_ruling_of(committee, &denials, anchors, kept);
+        let ruling = tree.forge.assemble_ruling(&denials, anchors, kept);
         let mut ruled_state = state.clone();
         let ruling = Ruling { committee_difference: Some(difference.clone()), ..ruling };
         ruled_state.apply_ruling(&tree.forge.fleet.context, &ruling).ok().map(|()| ruled_state)

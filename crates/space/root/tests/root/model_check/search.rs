@@ -1,7 +1,7 @@
 //! The search over the global states of one tree.
 //!
-//! The satellites that keep their disks differ only in their keys, so one automaton stands for each of them, unless
-//! the tree has a joint change. A global state is a sorted triple. Three reductions keep the search small. They rest on the facts that satellites
+//! The satellites that keep their disks differ only in their keys, so one automaton stands for each of them, and a
+//! global state is a sorted triple. Three reductions keep the search small. They rest on the facts that satellites
 //! influence each other only through signatures, and that a signature, once made, stays available.
 //!
 //! - The satellites enter each view together. A vote in one view depends only on votes from that view and earlier
@@ -20,7 +20,6 @@ use super::{
     root_finality::FinalityCheck,
     tree::*,
 };
-use orbital_protocol::NodeId;
 use rand::{SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use std::{
@@ -145,11 +144,8 @@ impl<'a> Model<'a> {
     pub fn explore_states(mut self) -> Coverage {
         let shape = &self.tree.shape;
         let last_node = if shape.has_any_kind(REJOIN_KINDS) { WIPED_SATELLITE } else { INTACT_SATELLITE };
-        let nodes = match self.tree.has_joint_change() {
-            true => [1, 2, 3].map(NodeId),
-            false => [INTACT_SATELLITE, INTACT_SATELLITE, last_node],
-        };
-        let initial = nodes.map(|node| self.groups.intern_set([self.automaton.intern_initial_state(node)]));
+        let initial = [INTACT_SATELLITE, INTACT_SATELLITE, last_node]
+            .map(|node| self.groups.intern_set([self.automaton.intern_initial_state(node)]));
         let max_view_number = shape.get_max_view_number();
         let mut states = BTreeSet::from([initial]);
         let mut state_count = 0;

@@ -16,12 +16,7 @@ pub enum BlockKind {
     Rejoin,
     /// Holds a request of the same satellite from an earlier loss of its disk.
     EarlierRejoin,
-    /// Gives a member another key, so only empty blocks follow.
     CommitteeChange,
-    /// A joint change that admits every candidate.
-    Admission,
-    /// A joint change that retires these satellites.
-    Retirement(&'static [u16]),
     /// A child of a committee change in the new epoch.
     EpochStart,
 }
@@ -76,9 +71,7 @@ impl Shape {
 
     /// A wipe or a new epoch returns a satellite to the first view, so the satellites cannot enter each view together.
     pub fn has_joint_view_changes(&self) -> bool {
-        self.0.iter().all(|spec| {
-            matches!(spec.kind, BlockKind::Plain | BlockKind::Closing | BlockKind::Admission | BlockKind::Retirement(_))
-        })
+        self.0.iter().all(|spec| matches!(spec.kind, BlockKind::Plain | BlockKind::Closing))
     }
 
     /// Lists the blocks that can be added, without their changes. Views may decrease along a chain, which a replica
@@ -95,11 +88,7 @@ impl Shape {
                         1
                     }
                     BlockKind::EpochStart => continue,
-                    BlockKind::CommitteeChange | BlockKind::Admission | BlockKind::Retirement(_)
-                        if self.has_ancestor(parent, kind) =>
-                    {
-                        continue;
-                    }
+                    BlockKind::CommitteeChange if self.has_ancestor(parent, kind) => continue,
                     BlockKind::Rejoin | BlockKind::EarlierRejoin if self.has_any_kind(super::REJOIN_KINDS) => continue,
                     _ => parent_spec.map_or(1, |spec| spec.view_number),
                 };

@@ -3,7 +3,6 @@
 use super::{
     log_change::FORKED_CENTER_INDEX,
     shape::{BlockKind, BlockSpec, Shape},
-    signers::Signers,
 };
 use crate::forge::*;
 use orbital_protocol::*;
@@ -40,14 +39,12 @@ pub struct ModelTree<'a> {
     pub forge: &'a Forge,
     pub shape: Shape,
     pub blocks: Vec<TestBlock>,
-    /// For each block, one that knows its committee.
-    pub verifiers: Vec<RootVerifier>,
 }
 
 impl<'a> ModelTree<'a> {
     /// Returns `None` if a block of `shape` is invalid, or if two are equal, as empty siblings of one view are.
     pub fn build(forge: &'a Forge, shape: Shape) -> Option<Self> {
-        let mut tree = Self { forge, shape, blocks: vec![forge.get_genesis_block()], verifiers: Vec::new() };
+        let mut tree = Self { forge, shape, blocks: vec![forge.get_genesis_block()] };
         for (spec, index) in tree.shape.0.iter().zip(0..) {
             let block = tree.build_block(spec, index)?;
             if tree.blocks.iter().any(|known| known.get_id() == block.get_id()) {
@@ -55,17 +52,7 @@ impl<'a> ModelTree<'a> {
             }
             tree.blocks.push(block);
         }
-        tree.verifiers = (0..tree.blocks.len()).map(|block| tree.create_verifier(block)).collect();
         Some(tree)
-    }
-
-    fn create_verifier(&self, block: usize) -> RootVerifier {
-        let verifier = self.forge.fleet.create_verifier();
-        let header = &self.blocks[block].header;
-        if header.committee_epoch + header.voters.epoch_offset > 0 {
-            verifier.verify_handovers(&[self.create_handover(block)]).unwrap();
-        }
-        verifier
     }
 
     pub fn build_block(&self, spec: &BlockSpec, index: u16) -> Option<TestBlock> {
@@ -149,11 +136,7 @@ impl<'a> ModelTree<'a> {
     }
 
     fn create_signer(&self, epoch: u32, satellite: NodeId) -> Arc<dyn Signer> {
-        self.forge.create_signer(if epoch > 0 && satellite == REKEYED_SATELLITE && !self.has_joint_change() {
-            NEXT_KEY_OWNER
-        } else {
-            satellite
-        })
+        self.forge.create_signer(if epoch > 0 && satellite == REKEYED_SATELLITE { NEXT_KEY_OWNER } else { satellite })
     }
 
     /// Proves that the proposer of `block` has signed a rival outside the tree.
@@ -170,19 +153,20 @@ impl<'a> ModelTree<'a> {
     pub fn certify_view(&self, committee_epoch: u32, target: View) -> Message {
         let complaint = Complaint { committee_epoch, target, period: 0 };
         let sign_complaint = |signer| (signer, self.sign_statement(committee_epoch, signer, &complaint));
-        let committee = &self.forge.genesis.registry.committee;
-        let signatures = committee.members.iter().map(|member| sign_complaint(member.id)).collect();
+        let signatures = list_other_satellites(INTACT_SATELLITE).map(sign_complaint).collect();
         let context = &self.forge.fleet.context;
+        let committee = &self.forge.genesis.registry.committee;
         Message::View(Arc::new(ViewCertificate::aggregate(context, committee, complaint, &signatures).unwrap()))
     }
 
-    pub fn certify_block(&self, phase: Phase, block: usize, receiver: NodeId, signers: Signers) -> QuorumCertificate {
-        match signers {
-            Signers::Count(count) => {
-                self.replace_signers(&self.forge.certify_block(phase, &self.blocks[block], &[1]), receiver, count)
-            }
-            Signers::Listed { mask, voters } => self.certify_listed_signers(phase, block, mask, voters),
-        }
+    pub fn certify_block(
+        &self,
+        phase: Phase,
+        block: usize,
+        receiver: NodeId,
+        signer_count: usize,
+    ) -> QuorumCertificate {
+        self.replace_signers(&self.forge.certify_block(phase, &self.blocks[block], &[1]), receiver, signer_count)
     }
 
     /// Returns `certificate` with the votes of `signer_count` satellites, which include `receiver` only if they are all.
@@ -205,28 +189,23 @@ impl<'a> ModelTree<'a> {
         }
     }
 
-    pub fn certify_header(&self, phase: Phase, block: usize, receiver: NodeId, signers: Signers) -> CertifiedHeader {
-        let certificate = Some(self.certify_block(phase, block, receiver, signers));
+    pub fn certify_header(&self, phase: Phase, block: usize, receiver: NodeId, signer_count: usize) -> CertifiedHeader {
+        let certificate = Some(self.certify_block(phase, block, receiver, signer_count));
         CertifiedHeader { header: self.blocks[block].header.clone(), certificate }
     }
 
-    /// An honest vote for a `block` of the new epoch implies that the committee change is final. So do the signers of the next
-    /// committee alone, which need a final block of that committee. Which one is in the handover has no effect.
+    /// An honest vote for a `block` of the new epoch implies that the committee change is final.
     pub fn create_handover(&self, block: usize) -> Handover {
         let mut ancestry = self.shape.list_ancestry(block);
         let change = ancestry.find(|&block| self.blocks[block].header.committee_epoch == 0).unwrap();
-        let signers = match self.has_joint_change() {
-            true => Signers::Listed { mask: u8::MAX, voters: CertificateVoters { epoch_offset: 0, is_joint: true } },
-            false => Signers::Count(QUORUM_SIZE),
-        };
-        let head = self.certify_header(Phase::Commit, change, INTACT_SATELLITE, signers);
+        let head = self.certify_header(Phase::Commit, change, INTACT_SATELLITE, QUORUM_SIZE);
         Handover { head, committee: NextCommittee::Whole(self.blocks[block].state.registry.committee.clone()) }
     }
 
-    pub fn create_jump(&self, phase: Phase, block: usize, receiver: NodeId, signers: Signers) -> Message {
-        let head = self.certify_header(phase, block, receiver, signers);
+    pub fn create_jump(&self, phase: Phase, block: usize, receiver: NodeId, signer_count: usize) -> Message {
+        let head = self.certify_header(phase, block, receiver, signer_count);
         let RootState { registry, chain } = self.blocks[block].state.clone();
-        let handovers = match (head.get_signing_epoch(), registry.committee.epoch) {
+        let handovers = match (head.header.committee_epoch, registry.committee.epoch) {
             (_, 0) => Vec::new(),
             (0, _) => {
                 vec![Handover { head: head.clone(), committee: NextCommittee::Whole(registry.committee.clone()) }]
@@ -242,18 +221,6 @@ impl<'a> ModelTree<'a> {
             BlockKind::Closing => Some(create_closing(self.forge)),
             BlockKind::Rejoin => Some(self.create_rejoin_request(self.forge.create_config(WIPED_SATELLITE).entropy)),
             BlockKind::EarlierRejoin => Some(self.create_rejoin_request([1; 32])),
-            BlockKind::Admission => {
-                let committee = self.get_committee(0);
-                let candidates = committee.candidates.iter().map(|candidate| candidate.id.0);
-                Some(Item::Admission(self.forge.fleet.certify_admission(committee, candidates).into()))
-            }
-            BlockKind::Retirement(numbers) => {
-                let actions = numbers.iter().map(|&number| GovernanceAction::RetireSatellite { id: NodeId(number) });
-                let signed = self.forge.fleet.sign_queued_governance(0, 0, actions.collect());
-                let readiness =
-                    self.forge.fleet.confirm_operation(self.get_committee(0), &signed.operation, 1..=4, &[]);
-                Some(Item::ConfirmedGovernance(signed.into(), readiness.into()))
-            }
             BlockKind::CommitteeChange => {
                 let keys = self.forge.create_signer(NEXT_KEY_OWNER).get_node_keys();
                 let action = GovernanceAction::SetSatellite { id: REKEYED_SATELLITE, keys };

@@ -15,13 +15,13 @@ const ALL_KINDS: &[BlockKind] = &[Closing, Rejoin, CommitteeChange, EpochStart];
 static FORGE: LazyLock<Forge> = LazyLock::new(|| create_forge(&create_spec(4, CENTER_COUNT, LockRule::Unlock)));
 
 /// The parent, the view number, the kind and the change of one log.
-pub type BlockRow = (usize, u16, BlockKind, LogChange);
+type BlockRow = (usize, u16, BlockKind, LogChange);
 
 fn check_listed_trees(center_index: u16, properties: Properties, trees: &[&[BlockRow]]) -> Coverage {
     check_shapes(properties, &create_shapes(center_index, trees))
 }
 
-pub fn create_shapes(center_index: u16, trees: &[&[BlockRow]]) -> Vec<Shape> {
+fn create_shapes(center_index: u16, trees: &[&[BlockRow]]) -> Vec<Shape> {
     let create_spec = |&(parent, view_number, kind, change): &BlockRow| {
         let mut changes: [LogChange; 2] = Default::default();
         changes[usize::from(center_index)] = change;

@@ -197,17 +197,15 @@ fn adopt_the_locks_of_a_second_draft_before_it_overrides_their_holders() {
 
 #[test]
 fn override_an_adopted_lock_for_a_base_that_changes_the_committee() {
-    run_in_format_4(|| {
-        let certified = build_anchor(&FORGE.get_genesis_block(), 1, "a");
-        let base = build_item(&certified, 1, create_committee_change());
-        let report = report_blocks(Phase::Prepare, &[&certified, &base]);
-        let (mut replica, plan) =
-            start_readmitted(&[RecoveryReport { locked_anchors: vec![certify_branch("aa")], ..report }]);
-        let child = FORGE.build_block(&base, 2, Vec::new());
-        assert!(!accepts_chain(&replica, &[&child]));
-        deliver_draft(&mut replica, 1, &override_locks(&plan));
-        assert!(accepts_chain(&replica, &[&child]));
-    });
+    let certified = build_anchor(&FORGE.get_genesis_block(), 1, "a");
+    let base = build_item(&certified, 1, create_committee_change());
+    let report = report_blocks(Phase::Prepare, &[&certified, &base]);
+    let (mut replica, plan) =
+        start_readmitted(&[RecoveryReport { locked_anchors: vec![certify_branch("aa")], ..report }]);
+    let child = FORGE.build_block(&base, 2, Vec::new());
+    assert!(!accepts_chain(&replica, &[&child]));
+    deliver_draft(&mut replica, 1, &override_locks(&plan));
+    assert!(accepts_chain(&replica, &[&child]));
 }
 
 /// Returns a readmitted satellite in view 2 whose adopted lock refuses every child of its base, a committee change.
@@ -225,31 +223,26 @@ fn start_with_refused_committee_change() -> (Replica, ReadmissionPlan, TestBlock
 
 #[test]
 fn keep_overriding_an_adopted_lock_once_the_base_is_certified() {
-    run_in_format_4(|| {
-        for is_certified_before_draft in [false, true] {
-            let (mut replica, plan, change) = start_with_refused_committee_change();
-            let base = FORGE.build_block(&change, 2, Vec::new());
-            deliver_blocks(&mut replica, &[&base]);
-            let certified = if is_certified_before_draft { base.get_id() } else { plan.certified };
-            let plan =
-                ReadmissionPlan { base: base.get_id(), certified, view: create_view(2), ..override_locks(&plan) };
-            deliver_draft(&mut replica, 1, &plan);
-            deliver_certificate(&mut replica, Phase::Prepare, &base);
-            let child = FORGE.build_block(&base, 3, Vec::new());
-            assert!(accepts_chain(&replica, &[&child]), "is_certified_before_draft {is_certified_before_draft}");
-        }
-    });
+    for is_certified_before_draft in [false, true] {
+        let (mut replica, plan, change) = start_with_refused_committee_change();
+        let base = FORGE.build_block(&change, 2, Vec::new());
+        deliver_blocks(&mut replica, &[&base]);
+        let certified = if is_certified_before_draft { base.get_id() } else { plan.certified };
+        let plan = ReadmissionPlan { base: base.get_id(), certified, view: create_view(2), ..override_locks(&plan) };
+        deliver_draft(&mut replica, 1, &plan);
+        deliver_certificate(&mut replica, Phase::Prepare, &base);
+        let child = FORGE.build_block(&base, 3, Vec::new());
+        assert!(accepts_chain(&replica, &[&child]), "is_certified_before_draft {is_certified_before_draft}");
+    }
 }
 
 #[test]
 fn override_no_adopted_lock_by_a_plain_draft_that_names_the_refused_block() {
-    run_in_both_formats(|| {
-        let (mut replica, plan, change) = start_with_refused_committee_change();
-        let refused = FORGE.build_block(&change, 2, Vec::new());
-        deliver_blocks(&mut replica, &[&refused]);
-        deliver_draft(&mut replica, 1, &ReadmissionPlan { base: refused.get_id(), view: create_view(2), ..plan });
-        assert!(!has_voted(&replica, Phase::Prepare, &refused));
-    });
+    let (mut replica, plan, change) = start_with_refused_committee_change();
+    let refused = FORGE.build_block(&change, 2, Vec::new());
+    deliver_blocks(&mut replica, &[&refused]);
+    deliver_draft(&mut replica, 1, &ReadmissionPlan { base: refused.get_id(), view: create_view(2), ..plan });
+    assert!(!has_voted(&replica, Phase::Prepare, &refused));
 }
 
 #[test]
@@ -314,10 +307,8 @@ fn drop_the_adopted_locks_once_a_committee_change_is_final() {
 
 #[test]
 fn adopt_no_lock_beside_a_certified_committee_change() {
-    run_in_format_4(|| {
-        let base = build_item(&FORGE.get_genesis_block(), 1, create_committee_change());
-        let report = report_blocks(Phase::Prepare, &[&base]);
-        let (replica, _) = start_readmitted(&[RecoveryReport { locked_anchors: vec![certify_branch("a")], ..report }]);
-        assert!(accepts_chain(&replica, &[&FORGE.build_block(&base, 2, Vec::new())]));
-    });
+    let base = build_item(&FORGE.get_genesis_block(), 1, create_committee_change());
+    let report = report_blocks(Phase::Prepare, &[&base]);
+    let (replica, _) = start_readmitted(&[RecoveryReport { locked_anchors: vec![certify_branch("a")], ..report }]);
+    assert!(accepts_chain(&replica, &[&FORGE.build_block(&base, 2, Vec::new())]));
 }

@@ -166,29 +166,20 @@ fn vote_for_a_ruling_against_the_own_lock() {
 
 #[test]
 fn rule_with_the_voters_and_endorsers_of_the_dispute_after_a_committee_change() {
-    run_in_both_formats(|| {
-        let selection =
-            GovernanceAction::SetEndorsers { centers: vec![get_log(3).center, get_log(4).center], threshold: 2 };
-        let changes = [selection, GovernanceAction::DisableWitnessVotes {}].map(|action| sign_actions(vec![action]));
-        for (change, committee_epoch) in changes.into_iter().chain([create_committee_change()]).zip([0, 1, 1]) {
-            let (mut replica, _) = start_locked("a");
-            let dispute = build_dispute(2, &["a", "b"]);
-            let closing = build_closing(&dispute, 2);
-            let change = build_item(&closing, 2, change);
-            deliver_blocks(&mut replica, &[&dispute, &closing, &change]);
-            for phase in [Phase::Prepare, Phase::Commit] {
-                deliver(&mut replica, Message::Votes(FORGE.sign_votes(phase, &change, QUORUM)));
-            }
-            let mut replica = restart_satellite(&mut replica);
-            [2, 3]
-                .into_iter()
-                .for_each(|signer| deliver(&mut replica, Message::Denial(sign_denial(signer, "").into())));
-            assert_eq!(
-                (replica.get_final_state().registry.committee.epoch, find_ruled_size(&replica)),
-                (committee_epoch, Some(1))
-            );
-        }
-    });
+    let selection =
+        GovernanceAction::SetEndorsers { centers: vec![get_log(3).center, get_log(4).center], threshold: 2 };
+    let changes = [selection, GovernanceAction::DisableWitnessVotes {}].map(|action| sign_actions(vec![action]));
+    for (change, committee_epoch) in changes.into_iter().chain([create_committee_change()]).zip([0, 1, 1]) {
+        let (mut replica, _) = start_locked("a");
+        let dispute = build_dispute(2, &["a", "b"]);
+        let closing = build_closing(&dispute, 2);
+        let change = build_item(&closing, 2, change);
+        deliver_blocks(&mut replica, &[&dispute, &closing, &change]);
+        deliver_certificate(&mut replica, Phase::Commit, &change);
+        let mut replica = restart_satellite(&mut replica);
+        [2, 3].into_iter().for_each(|signer| deliver(&mut replica, Message::Denial(sign_denial(signer, "").into())));
+        assert_eq!((replica.get_status().committee_epoch, find_ruled_size(&replica)), (committee_epoch, Some(1)));
+    }
 }
 
 /// The endorsers change during the dispute, so the log closes under others than have signed its root-final checkpoint.

@@ -32,12 +32,10 @@ fn wait_for_a_certificate_of_the_view() {
 
 #[test]
 fn stop_before_a_committee_change() {
-    run_in_format_4(|| {
-        let (mut replica, locked) = start_locked("a");
-        let change = build_item(&locked, 1, create_committee_change());
-        deliver_blocks(&mut replica, &[&change]);
-        assert!(has_voted(&replica, Phase::Prepare, &change) && has_voted(&replica, Phase::Witness, &locked));
-    });
+    let (mut replica, locked) = start_locked("a");
+    let change = build_item(&locked, 1, create_committee_change());
+    deliver_blocks(&mut replica, &[&change]);
+    assert!(has_voted(&replica, Phase::Prepare, &change) && has_voted(&replica, Phase::Witness, &locked));
 }
 
 #[test]
