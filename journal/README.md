@@ -113,6 +113,7 @@ Each area starts with its most important decision.
 ### Governance, keys and upgrades
 
 - [satellite-admission](satellite-admission.md): A key votes only after it has signed
+- [joint-committee-changes](joint-committee-changes.md): Joint quorums remove the pause of a launch, and why they are reverted
 - [governance-queue](governance-queue.md): Operations apply in any order, once each, and a revocation never loses
 - [readmission](readmission.md): Restarting a root that has lost more than a third of its disks
 - [format-4](format-4.md): One format number in the registry, and room for the planned features

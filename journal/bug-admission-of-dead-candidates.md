@@ -28,4 +28,8 @@ during the two sweeps of the handover. Either halts the root only if more than a
 Leaving the old voters a quorum in each step does not help: 4 voters admit 1, those 5 admit 2 more, and the 4 are then no quorum of 7. A height in the readiness bounds its age only in blocks, and a quiet root has few.
 A voter could refuse an old hour by its own clock, but the next view's first block extends a refused block, and an honest admission would be refused after an outage of the quorum.
 
+**Third look.** [Joint quorums](joint-committee-changes.md) let candidates vote on their own admission. That ends the replay of old signatures: a change without their votes gets no certificate, and the next view drops it
+(`abandon_admission_of_candidates_that_fail_before_they_vote` passed in that commit, which is reverted). The expected failure remained even there. One candidate votes in the pass that completes the round, so the change is certified before all three fail.
+Members then cannot tell whether it is final: the three candidates, a faulty member and one honest member are a quorum of the next committee, and the other three members are one of the old.
+
 **Tests.** `keep_finalizing_after_candidates_fail_before_their_admission` in `crates/space/root`. Expected to fail: `keep_finalizing_after_candidates_fail_during_their_admission`.

@@ -42,6 +42,21 @@ every final block of the base's chain. Expected to fail: `keep_every_checkpoint_
 
 **Cost.** No format changes. The discard reads every log for the satellites' versions.
 
+## Why the override cannot keep both branches
+
+The expected failure has two executions that leave every surviving honest disk the same. In the first, the wiped satellites and a faulty one have finalized block X, with checkpoint `b` of a forked log. In the second, they and an intact satellite have
+witnessed the rival checkpoint `a`. Only lost disks and the faulty satellite hold either certificate, so no report, validator or mirror tells them apart, and governance and the root must act alike in both. The next final head then has one of these:
+
+| The log in that head | Wrong in |
+|---|---|
+| On branch `b` | The second: `a` is root-final, and provably orphaned |
+| On branch `a` | The first: `b` is root-final, and provably orphaned |
+| At the common prefix with an undecided tail, in a chain without X | The first: two final blocks conflict |
+| The same in a descendant of X, by a new item that lowers a log | The first: a later final head has a smaller anchor, and `b` turns from root-final to undecided |
+
+So only a halt keeps every promise, and the root halts until the operators decide otherwise. The last row orphans nothing, and is the mildest. It was not built: validators, mirrors, gates and clients all rely on final anchors never shrinking, and the
+faulty satellite can present X's certificate at any later time. The certificates that any ground node holds [already decide the base](bug-readmission-ignores-validators.md). Two phases remove `a` as a root-final checkpoint, but not the same choice between two final blocks.
+
 ## A committee change at the base
 
 Eight of 5,300 fork seeds halted after a readmission. The five that were examined had a committee change in flight, mostly that of the endorsers, which is none any more. Three causes remained.
