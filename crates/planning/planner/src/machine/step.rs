@@ -30,6 +30,8 @@ const CHANGE_COST: f64 = 0.8;
 /// A later one must gain this much more per sweep: news often makes it obsolete, and a later search can still make it
 /// (`journal/fewer-plan-changes.md`).
 const CHANGE_COST_PER_SWEEP: f64 = 3.3;
+/// The same for a crosslink, which must be booked early enough for its satellites to learn of it.
+const CROSSLINK_CHANGE_COST_PER_SWEEP: f64 = 0.7;
 /// A change's gain is a sum over the open commands. Beyond this many, its cost grows with the square root of their number.
 const USUAL_COMMAND_COUNT: f64 = 15.0;
 /// [`Objective::crowding_cost`] times the number of satellites.
@@ -200,7 +202,7 @@ impl<'a> Step<'a> {
                 BookingReason::Deadline
             }
             Goal::Review => {
-                annealer.run_moves((move_count / 8).min(MAX_MOVE_COUNT / 2), [0.6, 0.02]);
+                annealer.run_moves((move_count / 4).min(MAX_MOVE_COUNT / 2), [0.6, 0.02]);
                 BookingReason::Rebooking
             }
             Goal::Rebooking => {
@@ -297,7 +299,11 @@ impl<'a> Step<'a> {
         let scale = (command_count as f64 / USUAL_COMMAND_COUNT).max(1.0).sqrt();
         let first_start = self.get_rebooking_period().start;
         let sweep_ms = f64::from(self.ideal.proof_s) * 1000.0;
-        let count_sweeps = |pass: &Pass| pass.start.get_ms_since(first_start) as f64 / sweep_ms;
-        passes.iter().map(|pass| scale * (CHANGE_COST + CHANGE_COST_PER_SWEEP * count_sweeps(pass))).collect()
+        let compute_cost = |pass: &Pass| {
+            let cost_per_sweep =
+                if pass.is_crosslink() { CROSSLINK_CHANGE_COST_PER_SWEEP } else { CHANGE_COST_PER_SWEEP };
+            scale * (CHANGE_COST + cost_per_sweep * pass.start.get_ms_since(first_start) as f64 / sweep_ms)
+        };
+        passes.iter().map(compute_cost).collect()
     }
 }
