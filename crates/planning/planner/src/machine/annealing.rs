@@ -2,7 +2,6 @@
 
 use super::budget::Limits;
 use super::wait_cost::{Terms, WaitCost};
-use super::{BookingAction, BookingChange};
 use crate::search::{Mover, Schedule, Slot};
 use rand::RngExt;
 use rand::rngs::SmallRng;
@@ -45,25 +44,6 @@ impl<'a> Annealer<'a> {
 
     pub fn compute_cost(&self) -> f64 {
         self.compute_booking_cost() + self.objective.waits.get_total()
-    }
-
-    /// Makes those of `changes` that are still possible.
-    pub fn apply_changes(mut self, changes: &[BookingChange]) -> Self {
-        let problem = self.schedule.problem;
-        for change in changes {
-            let Ok(index) = problem.passes.binary_search(&change.pass) else { continue };
-            let slot = problem.slots[index];
-            let is_booked = self.schedule.get_bookings(slot.radios[0]).iter().any(|other| other.index == slot.index);
-            match change.action {
-                BookingAction::Book if self.schedule.is_free(&slot) => self.schedule.book_slot(slot),
-                BookingAction::Cancel if is_booked && self.schedule.release_slot(slot).is_some() => {}
-                _ => continue,
-            }
-            self.count_changes(1);
-            self.schedule.commit_changes();
-        }
-        let terms = self.objective.waits.model.terms;
-        self.replace_terms(terms)
     }
 
     /// Computes the cost of the waits anew, with `terms`.

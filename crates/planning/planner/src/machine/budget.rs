@@ -19,7 +19,7 @@ const EXCESS_COST: f64 = 1e6;
 const SHORTFALL_COST: f64 = 1e4;
 /// The prices of the last spare ground pass and crosslink, which keep a few in reserve. A crosslink can rarely replace
 /// a missed pass in time, because its satellites must first learn of it.
-const LAST_PASS_PRICES: [f64; 2] = [80.0, 30.0];
+const LAST_PASS_PRICES: [f64; 2] = [55.0, 18.0];
 /// The price falls by a factor of e with each such share of the extra passes of a day that is spare.
 const RESERVE_SHARE: f64 = 0.7;
 /// A spare pass is free beyond this many such shares.

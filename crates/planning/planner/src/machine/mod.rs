@@ -13,7 +13,6 @@ mod annealing;
 mod budget;
 mod cost_model;
 mod deadlines;
-mod deferral;
 mod draft;
 mod history;
 mod interface;
@@ -93,7 +92,6 @@ struct LastSearch {
     time: MissionTime,
     triggers: Triggers,
     down_nodes: BTreeSet<NodeId>,
-    deferred_changes: Vec<BookingChange>,
 }
 
 /// The inputs whose change starts a search at once.
@@ -127,7 +125,6 @@ impl Planner {
         self.record_outage_ends(input);
         self.index.follow_input(input);
         let mut step = Step::new(input, &self.options, &self.history, &self.index);
-        step.deferred_changes = self.last_search.iter().flat_map(|last| &last.deferred_changes).copied().collect();
         step.retime_bookings();
         step.cancel_declared_outages();
         if step.has_budget() {
@@ -137,10 +134,10 @@ impl Planner {
             step.run_search(step.get_search_period(), self.choose_goal(&triggers, &step.down_nodes));
         }
         let decision = step.draft.create_decision();
-        let Step { down_nodes, deferred_changes, .. } = step;
+        let down_nodes = step.down_nodes;
         triggers.plan = decision.apply_changes(input.plan, input.opportunities);
         self.history.record_decision(input.now, &decision);
-        self.last_search = Some(LastSearch { time: input.now, triggers, down_nodes, deferred_changes });
+        self.last_search = Some(LastSearch { time: input.now, triggers, down_nodes });
         decision
     }
 

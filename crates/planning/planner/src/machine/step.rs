@@ -6,9 +6,7 @@ use super::cost_model::SearchPeriod;
 use super::draft::Draft;
 use super::history::History;
 use super::wait_cost::{IdealWaits, LATE_COST, Terms, WaitCost};
-use super::{
-    BookingAction, BookingChange, BookingReason, DAY_MS, HOUR_MS, OpportunityIndex, PlannerInput, PlannerOptions,
-};
+use super::{BookingReason, DAY_MS, HOUR_MS, OpportunityIndex, PlannerInput, PlannerOptions};
 use crate::Fleet;
 use crate::constraints::{BookingRules, Constraints};
 use crate::retiming::match_opportunities;
@@ -31,9 +29,7 @@ const MAX_RENEWAL_MOVE_COUNT: u64 = 3_000_000;
 const CHANGE_COST: f64 = 0.8;
 /// A later one must gain this much more per sweep: news often makes it obsolete, and a later search can still make it
 /// (`journal/fewer-plan-changes.md`).
-const CHANGE_COST_PER_SWEEP: f64 = 0.0;
-/// The same for a crosslink, which must be booked early enough for its satellites to learn of it.
-const CROSSLINK_CHANGE_COST_PER_SWEEP: f64 = 0.0;
+const CHANGE_COST_PER_SWEEP: f64 = 3.3;
 /// A change's gain is a sum over the open commands. Beyond this many, its cost grows with the square root of their number.
 const USUAL_COMMAND_COUNT: f64 = 15.0;
 /// [`Objective::crowding_cost`] times the number of satellites.
@@ -54,8 +50,6 @@ pub(super) struct Step<'a> {
     pub budget: Budget,
     pub ideal: IdealWaits,
     pub draft: Draft,
-    /// The changes to `draft` that the last search has chosen, and that are not due yet.
-    pub deferred_changes: Vec<BookingChange>,
     pub pinned: BTreeSet<Pass>,
     excluded: BTreeSet<Pass>,
     /// They keep their radios, and exchange no block for a vote.
@@ -121,7 +115,6 @@ impl<'a> Step<'a> {
             fleet,
             budget,
             draft: Draft::new(&passes, index.antennas.clone(), options.rules.slew_ms),
-            deferred_changes: Vec::new(),
             pinned: input.pinned.iter().copied().collect(),
             excluded: match_opportunities(input.excluded, opportunities).into_iter().flatten().collect(),
             one_way_passes: passes.into_iter().filter(|pass| two_way_passes.binary_search(pass).is_err()).collect(),
@@ -188,12 +181,7 @@ impl<'a> Step<'a> {
         let mut annealer = Annealer::new(schedule, objective, SmallRng::seed_from_u64(starts.start.0));
         let changeable_count = starts.end.get_ms_since(starts.start) as f32 / 1000.0 / self.ideal.pass_interval_s;
         let move_count = (self.options.moves_per_pass as f32 * changeable_count) as u64;
-        let is_rebooking = matches!(goal, Goal::Review | Goal::Rebooking);
-        if is_rebooking {
-            annealer = annealer.apply_changes(&self.deferred_changes);
-        }
         let initial_cost = annealer.compute_cost();
-        let initial_passes = annealer.schedule.list_passes();
         let reason = match goal {
             Goal::Renewal => {
                 annealer.run_moves((10 * move_count).min(MAX_RENEWAL_MOVE_COUNT), [2.0, 0.05]);
@@ -212,7 +200,7 @@ impl<'a> Step<'a> {
                 BookingReason::Deadline
             }
             Goal::Review => {
-                annealer.run_moves((move_count / 4).min(MAX_MOVE_COUNT / 2), [0.6, 0.02]);
+                annealer.run_moves((move_count / 8).min(MAX_MOVE_COUNT / 2), [0.6, 0.02]);
                 BookingReason::Rebooking
             }
             Goal::Rebooking => {
@@ -222,23 +210,17 @@ impl<'a> Step<'a> {
         };
         annealer.restore_bookings();
         let is_better = annealer.compute_cost() < initial_cost;
-        let mut passes = if is_better { annealer.schedule.list_passes() } else { initial_passes };
+        let mut passes = annealer.schedule.list_passes();
         debug_assert!(annealer.has_exact_cost(), "the incremental cost differs from that of the schedule");
-        passes.retain(|pass| constraints.fixed.binary_search(pass).is_err());
-        let list_changes = |action, from: &[Pass], without: &[Pass]| {
-            let passes = from.iter().filter(|pass| without.binary_search(pass).is_err());
-            Vec::from_iter(passes.map(|&pass| BookingChange { action, pass, reason }))
-        };
-        let mut changes = list_changes(BookingAction::Cancel, &bookings, &passes);
-        changes.extend(list_changes(BookingAction::Book, &passes, &bookings));
-        if is_rebooking {
-            (changes, self.deferred_changes) = self.partition_due_changes(changes, &passes);
+        if !is_better {
+            return;
         }
-        for change in changes {
-            match change.action {
-                BookingAction::Cancel => self.draft.cancel_pass(change.pass, reason),
-                BookingAction::Book => self.draft.book_pass(change.pass, reason),
-            }
+        passes.retain(|pass| constraints.fixed.binary_search(pass).is_err());
+        for &pass in bookings.iter().filter(|pass| passes.binary_search(pass).is_err()) {
+            self.draft.cancel_pass(pass, reason);
+        }
+        for &pass in passes.iter().filter(|pass| bookings.binary_search(pass).is_err()) {
+            self.draft.book_pass(pass, reason);
         }
     }
 
@@ -315,11 +297,7 @@ impl<'a> Step<'a> {
         let scale = (command_count as f64 / USUAL_COMMAND_COUNT).max(1.0).sqrt();
         let first_start = self.get_rebooking_period().start;
         let sweep_ms = f64::from(self.ideal.proof_s) * 1000.0;
-        let compute_cost = |pass: &Pass| {
-            let cost_per_sweep =
-                if pass.is_crosslink() { CROSSLINK_CHANGE_COST_PER_SWEEP } else { CHANGE_COST_PER_SWEEP };
-            scale * (CHANGE_COST + cost_per_sweep * pass.start.get_ms_since(first_start) as f64 / sweep_ms)
-        };
-        passes.iter().map(compute_cost).collect()
+        let count_sweeps = |pass: &Pass| pass.start.get_ms_since(first_start) as f64 / sweep_ms;
+        passes.iter().map(|pass| scale * (CHANGE_COST + CHANGE_COST_PER_SWEEP * count_sweeps(pass))).collect()
     }
 }

@@ -19,10 +19,6 @@ const CROSSLINK_RADIUS_MS: u32 = 120 * 60_000;
 const TRADE_RADIUS_MS: u32 = 30 * 60_000;
 /// An uplink may start this long before the expected proof, which can come during it.
 const UPLINK_SLACK_MS: u32 = 8 * 60_000;
-/// The share of the moves for an uplink by crosslink that use a booked ground pass.
-const CARRIER_MOVE_PERCENT: u32 = 75;
-/// Such a move starts to look for its crosslink within this time after the proof.
-const CARRIER_RADIUS_MS: u32 = 120 * 60_000;
 
 pub(crate) struct Mover<'a, 'b> {
     pub schedule: &'a mut Schedule<'b>,
@@ -112,9 +108,6 @@ impl Mover<'_, '_> {
         let radio = if is_crosslink { crosslink_radio } else { target };
         let slots = &problem.get_limits(radio).slots;
         let later = &slots[slots.partition_point(|slot| slot.start_ms + UPLINK_SLACK_MS < proof_ms)..];
-        if is_crosslink && self.random.random_ratio(CARRIER_MOVE_PERCENT, 100) {
-            return self.add_carrier(target, proof_ms);
-        }
         let candidate_count = if is_crosslink { 16.0 } else { 4.0 };
         let slot = *later.get((self.random.random::<f64>().powi(2) * candidate_count) as usize)?;
         if self.random.random() {
@@ -137,30 +130,6 @@ impl Mover<'_, '_> {
         }
         if self.random.random_ratio(1, 3) {
             self.release_nearby_pass(slot.start_ms)?;
-        }
-        Some(())
-    }
-
-    /// Books a crosslink of `target` with a peer that has a ground pass between `proof_ms` and the end of that crosslink.
-    fn add_carrier(&mut self, target: u16, proof_ms: u32) -> Option<()> {
-        let problem = self.schedule.problem;
-        let radio = target + problem.satellite_count;
-        let slots = &problem.get_limits(radio).slots;
-        let first_end_ms = proof_ms.saturating_add(self.random.random_range(0..CARRIER_RADIUS_MS));
-        let later = slots.iter().skip_while(|slot| slot.end_ms < first_end_ms);
-        let crosslink = *later.take(MAX_PROBE_COUNT).find(|crosslink| {
-            let passes = self.schedule.get_bookings(crosslink.get_other_radio(radio) - problem.satellite_count);
-            passes.iter().any(|pass| proof_ms < pass.end_ms && pass.start_ms < crosslink.end_ms)
-        })?;
-        if self.random.random() {
-            self.release_nearest_exchange(target, crosslink.start_ms)?;
-        }
-        self.schedule.replace_conflicts(crosslink)?;
-        // Another crosslink may pay for it.
-        if self.random.random_ratio(1, 3) {
-            let other_radio = self.choose_satellite() + problem.satellite_count;
-            let other = self.choose_booking(other_radio).filter(|other| other.index != crosslink.index)?;
-            self.schedule.release_slot(other)?;
         }
         Some(())
     }

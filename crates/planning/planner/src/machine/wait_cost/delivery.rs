@@ -10,7 +10,7 @@ pub(in crate::machine) const LATE_COST: f32 = 500.0;
 /// The factor of [`LATE_COST`] beside the costs of waits, so that a search gives up no deadline for them.
 const LATE_COST_FACTOR: f32 = 4.0;
 /// The cost of a second leg per sweep, which moves an uplink close to the proof if that costs no pass.
-const LEG_COST: f32 = 10.0;
+const LEG_COST: f32 = 5.0;
 /// The further cost of a long one, which pays for a backup pass. It rises to this value within [`LONG_LEG_RAMP`] sweeps.
 const LONG_LEG_COST: f32 = 140.0;
 const LONG_LEG_RAMP: f32 = 0.35;
@@ -102,7 +102,7 @@ impl DeliveryCost {
         let [mut cost, mut independent_cost] = [0.0; 2];
         let mut next_ground_slot = None;
         for (uplink, [arrival_cost, replacement_cost]) in self.candidates.iter().rev() {
-            if !(uplink.announcement_cutoff_s..uplink.cutoff_s).contains(&proof_s) {
+            if uplink.cutoff_s <= proof_s {
                 continue;
             }
             if next_ground_slot.replace(uplink.ground_slot) != Some(uplink.ground_slot) {

@@ -16,21 +16,11 @@ pub(super) struct Uplink {
     pub start_s: f32,
     /// It takes the data that the ground has before this time.
     pub cutoff_s: f32,
-    /// An uplink with this cutoff must tell the satellite of this one, so this one is no backup for earlier data.
-    pub announcement_cutoff_s: f32,
     pub failure_probability: f32,
     /// The slot of the ground pass. Uplinks that share one fail together.
     pub ground_slot: u32,
     /// Whether the satellite's answer returns at once.
     pub is_exchange: bool,
-}
-
-/// The uplinks that tell a satellite of a crosslink.
-struct Announcement {
-    /// The probability that all fail.
-    risk: f32,
-    /// The earliest of their cutoffs.
-    cutoff_s: f32,
 }
 
 pub(in crate::machine) struct LinkModel {
@@ -62,7 +52,6 @@ impl LinkModel {
         let create_uplink = |pass: &Slot, last_hop: &Slot, failure_probability: f32| Uplink {
             start_s: convert_to_seconds(pass.start_ms.max(last_hop.start_ms)),
             cutoff_s: convert_to_seconds(pass.end_ms.min(last_hop.end_ms) - MARGIN_MS),
-            announcement_cutoff_s: f32::NEG_INFINITY,
             failure_probability: failure_probability.min(1.0),
             ground_slot: pass.index,
             is_exchange: pass.can_relay(last_hop),
@@ -87,45 +76,41 @@ impl LinkModel {
             // The peer's crosslinks are left out, so that a move affects only the neighbors of its satellites.
             let peer_passes = schedule.get_bookings(peer).iter().filter(|pass| pass.can_relay(pass));
             let peer_uplinks = peer_passes.map(|pass| create_uplink(pass, pass, get_failure_probability(pass)));
-            if let Some(own) = self.find_announcement(satellite, uplinks.iter().copied(), crosslink)
-                && let Some(other) = self.find_announcement(peer, peer_uplinks, crosslink)
+            if let Some(own_risk) = self.compute_announcement_risk(satellite, uplinks.iter().copied(), crosslink)
+                && let Some(peer_risk) = self.compute_announcement_risk(peer, peer_uplinks, crosslink)
             {
-                let risk = get_failure_probability(pass) + get_failure_probability(crosslink) + own.risk + other.risk;
-                uplinks.push(Uplink { announcement_cutoff_s: own.cutoff_s, ..create_uplink(pass, crosslink, risk) });
+                let risk = get_failure_probability(pass) + get_failure_probability(crosslink) + own_risk + peer_risk;
+                uplinks.push(create_uplink(pass, crosslink, risk));
             }
         }
         uplinks.sort_by(|left, right| left.start_s.total_cmp(&right.start_s));
         uplinks.push(Uplink {
             start_s: self.continuation_times_s[usize::from(satellite)],
             cutoff_s: f32::INFINITY,
-            announcement_cutoff_s: f32::NEG_INFINITY,
             failure_probability: 0.0,
             ground_slot: u32::MAX,
             is_exchange: true,
         });
     }
 
-    /// Returns how its `uplinks` tell `satellite` of `crosslink`, or `None` if none can in time.
-    fn find_announcement(
+    /// Returns the probability that none of its `uplinks` tells `satellite` of `crosslink` in time, or `None` if none can.
+    fn compute_announcement_risk(
         &self,
         satellite: u16,
         uplinks: impl Iterator<Item = Uplink>,
         crosslink: &Slot,
-    ) -> Option<Announcement> {
-        let received = Some(Announcement { risk: 0.0, cutoff_s: f32::NEG_INFINITY });
-        let Some(announced_ms) = self.announcement_times_ms[crosslink.index as usize] else { return received };
+    ) -> Option<f32> {
+        let Some(announced_ms) = self.announcement_times_ms[crosslink.index as usize] else { return Some(0.0) };
         let [announced_s, start_s, transfer_s] =
             [announced_ms, crosslink.start_ms, PLAN_TRANSFER_MS].map(convert_to_seconds);
         let carries_change = |[arrival_s, cutoff_s]: [f32; 2]| {
             announced_s + transfer_s <= cutoff_s && arrival_s.max(announced_s) + transfer_s <= start_s
         };
         if carries_change(self.last_exchanges_ms[usize::from(satellite)].map(convert_to_seconds)) {
-            return received;
+            return Some(0.0);
         }
         let informing = uplinks.filter(|uplink| carries_change([uplink.start_s, uplink.cutoff_s]));
-        informing.map(|uplink| Announcement { risk: uplink.failure_probability, cutoff_s: uplink.cutoff_s }).reduce(
-            |left, right| Announcement { risk: left.risk * right.risk, cutoff_s: left.cutoff_s.min(right.cutoff_s) },
-        )
+        informing.map(|uplink| uplink.failure_probability).reduce(|left, right| left * right)
     }
 
     /// Returns the first ground pass that a later search could book for `satellite`, once it has missed `uplink`.
