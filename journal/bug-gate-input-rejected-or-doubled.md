@@ -11,6 +11,7 @@
 **A regression,** found by a second tester (a model): two simultaneous connections of one host shared that state, and destroyed each other's packets. A connection that starts beside another now continues with a copy
 (`keep_streams_of_simultaneous_connections_apart`).
 A third tester found that the copy replaced the host's state even for an empty connection, which lost or doubled packets at the next reconnection. A connection now takes its state at its first frame, the host follows the last frame,
-and copies are dropped across its connections (`continue_packet_after_a_connection_without_frames`, `drop_copies_between_open_connections_whichever_is_ahead`).
+and copies are dropped across its connections (`continue_packet_after_a_connection_without_frames_of_its_channel`, `drop_copies_between_open_connections_whichever_is_ahead`).
+A fourth found two losses in that: the state must be per virtual channel, and a copied frame can complete a packet that a gap has cut in the other connection (`take_packet_from_one_connection_that_a_gap_has_cut_in_another`).
 
 **Cost.** A packet that a disconnection cuts off is reported at the host's next frame, or at the stop.
