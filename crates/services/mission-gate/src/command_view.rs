@@ -67,8 +67,8 @@ pub(crate) struct CommandView {
     pub is_signed: bool,
     /// Whether its target has ended it for a cause of its own, or has lost its disk since.
     pub is_void: bool,
-    /// See [`CommandReport::has_approved_rival`].
-    pub has_other_member: bool,
+    /// See [`CommandReport::is_superseded`].
+    pub is_superseded: bool,
     /// The other members of its group that may yet succeed.
     pub open_members: Vec<CommandOrder>,
     /// The one of those that the last decision lets run, if it can still start.
@@ -98,7 +98,7 @@ impl CommandView {
             is_signed: !report.signers.is_empty(),
             is_void: report.get_terminal_outcome().is_some_and(is_own_outcome)
                 || report.is_for_earlier_incarnation(state),
-            has_other_member: report.has_approved_rival(),
+            is_superseded: report.is_superseded(),
             open_members: open_members.map(|member| member.get_order().clone()).collect(),
             chosen_member: chosen_member.filter(|id| *id != report.id && find_progress(*id) == Progress::Open),
             unread_centers: report.unread_centers.clone(),

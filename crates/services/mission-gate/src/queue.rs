@@ -100,13 +100,17 @@ impl QueuedCommand {
         self.sequence.as_ref()?.replaces
     }
 
-    /// Returns the first of `earlier`, which are newest first, that could still run when this order was created.
-    pub fn select_predecessor<'a>(&self, mut earlier: impl Iterator<Item = &'a Self>) -> Option<CommandId> {
+    /// Returns the first of `earlier`, which are newest first, that could still run when this order was created. The
+    /// command `open_group_id` counts after its window too, since another member of its group may take its position.
+    pub fn select_predecessor<'a>(
+        &self,
+        mut earlier: impl Iterator<Item = &'a Self>,
+        open_group_id: Option<CommandId>,
+    ) -> Option<CommandId> {
         let CommandOrder { incarnation, not_before, ref extensions, .. } = self.order;
         let created_at = extensions.issued_at.unwrap_or(not_before);
-        // An expired burn may have a later replacement, which takes its position in the port.
         let can_run = |other: &&Self| {
-            (other.order.not_after >= created_at || !other.order.is_routine_only())
+            (other.order.not_after >= created_at || open_group_id == Some(other.order.compute_id()))
                 && other.order.incarnation >= incarnation
         };
         Some(earlier.find(can_run)?.order.compute_id())
@@ -157,6 +161,8 @@ pub(crate) struct QueueStatus {
 pub(crate) struct QueueState {
     pub commands: BTreeMap<u64, QueuedCommand>,
     pub open_commands: OpenCommands,
+    /// By port, the command for which its last read has shown another open member of its group. It is not stored.
+    pub open_group_ids: BTreeMap<String, Option<CommandId>>,
     /// The commands that await root finality, by metadata key.
     pub logged_commands: BTreeMap<u64, LoggedCommand>,
     pub yamcs: YamcsState,
@@ -186,8 +192,9 @@ impl QueueState {
         command: &QueuedCommand,
         queued: impl IntoIterator<Item = &'a QueuedCommand>,
     ) -> Option<CommandId> {
-        let open = self.open_commands.list_commands(command.get_port()?).rev().map(|(_, open)| open);
-        command.select_predecessor(queued.into_iter().chain(open))
+        let port = command.get_port()?;
+        let open = self.open_commands.list_commands(port).rev().map(|(_, open)| open);
+        command.select_predecessor(queued.into_iter().chain(open), self.open_group_ids.get(port).copied().flatten())
     }
 
     pub fn has_drops(&self) -> bool {

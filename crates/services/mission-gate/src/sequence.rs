@@ -93,6 +93,7 @@ impl<'a, L: PortLedger> SequenceFollower<'a, L> {
         loop {
             let window = self.list_commands(port, |_| true, window_size);
             let lookups = self.read_commands(port, &window).await?;
+            self.record_open_group(port, &window, &lookups);
             let is_loss_certain = self.record_misses(port, &window, &lookups);
             // The commands before this one are lost or late. Each stays until a later command shows what has become of it.
             let decisive = lookups.iter().enumerate().find_map(|(index, lookup)| {
@@ -129,6 +130,15 @@ impl<'a, L: PortLedger> SequenceFollower<'a, L> {
                 }
             }
             window_size = LOOKUP_COMMAND_COUNT;
+        }
+    }
+
+    fn record_open_group(&self, port: &str, commands: &[OpenCommand], lookups: &[CommandLookup]) {
+        let has_open_member =
+            |lookup: &CommandLookup| lookup.get_view().is_some_and(|view| !view.open_members.is_empty());
+        let id = lookups.iter().position(has_open_member).map(|index| commands[index].1.order.compute_id());
+        if self.queue.read_state(|state| state.open_group_ids.get(port).copied().flatten() != id) {
+            self.queue.update_state(|update| _ = update.state.open_group_ids.insert(port.to_owned(), id));
         }
     }
 

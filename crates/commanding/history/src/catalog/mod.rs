@@ -260,23 +260,26 @@ impl CommandCatalog {
         {
             report.apply_target(&target);
         }
-        let derive_request = |id| report.derive_request(keys, id, self.list_entries(&id).collect(), chains);
         let is_linked = |id: &CommandId| self.find_order(*id).is_some_and(|(_, order)| order.get_group_id().is_some());
         let is_request = |id: &CommandId| {
             !is_linked(id) && self.find_order(*id).is_none_or(|(_, order)| order.get_repeated_id().is_none())
         };
-        let mut requests: Vec<_> = self.list_requests(&command).filter(is_request).filter_map(derive_request).collect();
+        let add_requests = |report: &mut CommandReport| {
+            let derive_request = |id| report.derive_request(keys, id, self.list_entries(&id).collect(), chains);
+            let mut requests =
+                Vec::from_iter(self.list_requests(&report.id).filter(is_request).filter_map(derive_request));
+            requests.sort_by_key(|request| (request.issued_at, request.location));
+            requests.into_iter().for_each(|request| report.add_request(keys, request));
+        };
         let find_repetition_time =
             |id| Some((self.list_entries(&id).find(|entry| report.is_repeated_by(entry))?.leaf.time, id));
         report.repeated_as = self.list_requests(&command).filter_map(find_repetition_time).max().map(|(_, id)| id);
-        requests.sort_by_key(|request| (request.issued_at, request.location));
-        for request in requests {
-            report.add_request(keys, request);
-        }
+        add_requests(&mut report);
         let group_id = report.get_group_id();
         let linked_ids = Vec::from_iter(self.list_requests(&group_id).filter(is_linked));
         if report.command.order.extensions.group.is_some() || !linked_ids.is_empty() {
-            let reports = Vec::from_iter([group_id].into_iter().chain(linked_ids).filter_map(derive_report));
+            let mut reports = Vec::from_iter([group_id].into_iter().chain(linked_ids).filter_map(derive_report));
+            reports.iter_mut().for_each(add_requests);
             let find_confirmation_time = |member| {
                 let entries =
                     self.list_requests(&member).flat_map(|request| self.list_entries(&request).collect::<Vec<_>>());
@@ -453,9 +456,12 @@ impl CommandCatalog {
             self.locations_by_command.contains_key(target) || self.branch_orders.contains_key(target)
         }));
         self.stale_commands.extend(self.requests_by_target.get(&command).into_iter().flatten());
-        // Each order of a group is in the reports of all others.
-        if let Some([target]) = self.targets_by_request.get(&command).map(Vec::as_slice) {
-            self.stale_commands.extend(self.requests_by_target.get(target).into_iter().flatten());
+        // Each order of a group, and whether it is cancelled, is in the reports of all others.
+        for order in self.targets_by_request.get(&command).into_iter().flatten().chain([&command]) {
+            if let Some([target]) = self.targets_by_request.get(order).map(Vec::as_slice) {
+                self.stale_commands.extend(self.reports.contains_key(target).then_some(target));
+                self.stale_commands.extend(self.requests_by_target.get(target).into_iter().flatten());
+            }
         }
     }
 }

@@ -25,6 +25,8 @@ pub struct GroupOrder {
     pub request: CommandRequest,
     #[serde(skip)]
     was_deliverable: bool,
+    #[serde(skip)]
+    pub(crate) is_cancelled: bool,
     /// By the satellite's clock.
     #[serde(skip)]
     pub(crate) last_outcome_time: Option<MissionTime>,
@@ -55,6 +57,7 @@ impl GroupOrder {
                 key_history: None,
             },
             was_deliverable: report.release.was_deliverable,
+            is_cancelled: report.find_authorized_cancellation().is_some(),
             last_outcome_time: report.outcomes.last().map(|outcome| outcome.time),
             signing_boots: report.outcome_log.signing_boots.clone(),
             is_confirmed_after_end: false,

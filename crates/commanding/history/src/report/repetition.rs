@@ -15,7 +15,7 @@ impl CommandReport {
             && self.get_terminal_outcome().is_none_or(|kind| kind == OutcomeKind::PredecessorFailed)
             && self.repeated_as.is_none()
             && !self.has_had_cancellation()
-            && !self.has_approved_rival()
+            && !self.is_superseded()
             && now <= self.command.order.get_start_deadline()
     }
 
@@ -24,10 +24,12 @@ impl CommandReport {
         self.cancellations.iter().any(|request| request.is_authorized || request.is_voided)
     }
 
-    /// Returns whether two people have signed a replacement of it or an alternative to it, which its target has not cancelled.
-    pub fn has_approved_rival(&self) -> bool {
-        self.list_other_members()
-            .any(|member| member.request.is_authorized && member.get_terminal_outcome() != Some(OutcomeKind::Cancelled))
+    /// Returns whether two people have signed an uncancelled replacement of it or alternative to it, or a selection against it.
+    pub fn is_superseded(&self) -> bool {
+        let mut orders = self.group.iter().flat_map(|group| &group.orders);
+        orders.any(|order| {
+            order.request.is_authorized && !order.is_cancelled && order.get_chosen_member() != Some(self.id)
+        })
     }
 
     /// Returns whether `entry` holds a repetition of this command by its owner.

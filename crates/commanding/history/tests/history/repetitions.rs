@@ -61,9 +61,13 @@ fn repeat_packet_unless_its_replacement_is_approved_and_uncancelled() {
     replacement.extensions.needs_approver = true;
     ledger.log_order(HOME, &replacement, &[OPERATOR]);
     assert_eq!(ledger.create_report(&burn).list_other_members().count(), 1);
-    assert!(!ledger.create_report(&burn).has_approved_rival());
+    assert!(!ledger.create_report(&burn).is_superseded());
     ledger.log_order(HOME, &replacement, &[OPERATOR, APPROVER]);
-    assert!(ledger.create_report(&burn).has_approved_rival());
-    ledger.log_outcome(&replacement, OutcomeKind::Cancelled);
-    assert!(!ledger.create_report(&burn).has_approved_rival());
+    assert!(ledger.create_report(&burn).is_superseded());
+    ledger.log_order(HOME, &replacement.create_cancellation([0; 16]), &[OPERATOR]);
+    assert!(!ledger.create_report(&burn).is_superseded());
+    let mut selection = burn.create_selection([0; 16], first, 2, None);
+    selection.extensions.needs_approver = true;
+    ledger.log_order(HOME, &selection, &[OPERATOR, APPROVER]);
+    assert!(ledger.create_report(&burn).is_superseded());
 }

@@ -154,7 +154,7 @@ impl World {
             is_cancelled: command.is_cancelled && Some(command.center) != self.unread_center,
             is_signed: command.is_signed,
             is_void: outcome.is_some_and(|kind| kind != OutcomeKind::PredecessorFailed),
-            has_other_member: rival.is_some(),
+            is_superseded: rival.is_some(),
             open_members: Vec::from_iter(open_rival.map(|rival| self.commands[&rival].order.clone())),
             chosen_member: open_rival.filter(is_chosen),
             unread_centers: Vec::from_iter(self.unread_center),
@@ -441,14 +441,12 @@ async fn run_each_uncancelled_packet_once_and_in_order() {
 }
 
 #[test]
-fn follow_expired_burn_that_is_still_in_the_port() {
-    for (is_hazardous, is_followed) in [(true, true), (false, false)] {
-        let [earlier, later] = [0, 2 * SHORT_WINDOW_MS].map(|time_ms| {
-            let (not_before, not_after) = (MissionTime(time_ms), MissionTime(time_ms + SHORT_WINDOW_MS));
-            let mut order = CommandOrder { not_before, not_after, ..TestFleet::create_order(NodeId(1), BURN_APID, 0) };
-            order.set_routine_only(!is_hazardous, FleetFormat::NEWEST);
-            create_command(order)
-        });
-        assert_eq!(later.select_predecessor([&earlier].into_iter()).is_some(), is_followed);
+fn follow_expired_command_only_while_its_group_has_an_open_member() {
+    let [earlier, later] = [0, 2 * SHORT_WINDOW_MS].map(|time_ms| {
+        let (not_before, not_after) = (MissionTime(time_ms), MissionTime(time_ms + SHORT_WINDOW_MS));
+        create_command(CommandOrder { not_before, not_after, ..TestFleet::create_order(NodeId(1), BURN_APID, 0) })
+    });
+    for open_group_id in [None, Some(earlier.order.compute_id())] {
+        assert_eq!(later.select_predecessor([&earlier].into_iter(), open_group_id), open_group_id);
     }
 }

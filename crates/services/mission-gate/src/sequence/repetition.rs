@@ -40,7 +40,7 @@ pub(super) fn find_obstacle(command: &QueuedCommand, lookup: &CommandLookup, now
     match lookup {
         CommandLookup::Found(view) if view.is_cancelled => Some(Obstacle::Cancelled),
         _ if now > command.order.get_start_deadline() => Some(Obstacle::Expired),
-        CommandLookup::Found(view) if view.has_other_member => Some(Obstacle::Superseded),
+        CommandLookup::Found(view) if view.is_superseded => Some(Obstacle::Superseded),
         CommandLookup::Found(view) => view.is_void.then_some(Obstacle::Void),
         CommandLookup::Missing { has_unread_center } => (!has_unread_center).then_some(Obstacle::Lost),
     }
@@ -162,7 +162,7 @@ impl<L: PortLedger> SequenceFollower<'_, L> {
             return None;
         }
         // A hazardous order that has lost its entry is never logged again.
-        let is_logged = view.is_some_and(|view| view.progress == Progress::Open && !view.has_other_member);
+        let is_logged = view.is_some_and(|view| view.progress == Progress::Open && !view.is_superseded);
         let action = match needs_signature && (is_logged || command.order.is_routine_only()) {
             _ if command.log.center != center => Action::Announce(center),
             true => Action::Sign(center),
