@@ -31,7 +31,9 @@ pub async fn find_later_runs(
         let unread_logs = follower.read_logs(Duration::MAX).await;
         let mut reports = follower.list_reports(None, &unread_logs).await;
         reports.retain(|report| report.command.order.satellite == summary.satellite);
-        (reports, unread_logs.into_iter().find(|unread| !unread.is_remainder_read))
+        // The outcomes of a closed log's commands are logged at other centers, each with the satellite's copy.
+        let is_open = |log| session.client.get_session().is_log_open(log);
+        (reports, unread_logs.into_iter().find(|unread| !unread.is_remainder_read && is_open(unread.log)))
     };
     let ((mut reports, first_unread), (mut open_reports, second_unread)) =
         futures::join!(list_reports(CommandScope::Since(summary.to)), list_reports(CommandScope::OpenAt(summary.to)));
