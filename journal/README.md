@@ -213,6 +213,7 @@ Each area starts with its most important decision.
 - [A cancelled campaign delays a later burn on a crosslink](bug-cancelled-campaign-delays-later-burn.md)
 - [A cancelled command had no outcome while its target met only a carrier](bug-cancelled-command-lacks-outcome-through-carrier.md)
 - [Cancelling a dead satellite's backlog blocked commands for healthy ones](bug-cancelled-commands-fill-share.md)
+- [A cancelled schedule made `issue` refuse its correction](bug-cancelled-schedule-counts-as-open.md)
 - [A cancelled command that only a carrier could deliver never ended](bug-carrier-lacks-request-for-cancelled-command.md)
 - [A carrier started a cancelled successor, or never got its predecessor](bug-carrier-starts-cancelled-successor.md)
 - [The promise check misjudged witnessed anchors below a withheld tree](bug-checker-ignores-witnessed-anchor.md)

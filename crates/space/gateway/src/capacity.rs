@@ -22,6 +22,13 @@ impl Announcements {
         self.0.extend(orders.iter().take(free_count).map(|order| (order.id, (now, *order))));
     }
 
+    /// Forgets the order in `entry`, which now counts through its bundle, and those that it cancels. Their outcomes are kept
+    /// more briefly than an announcement.
+    pub fn remove_orders(&mut self, entry: &Entry) {
+        let Some(order) = entry.get_order().filter(|_| !self.0.is_empty()) else { return };
+        order.list_cancelled_ids().into_iter().chain([order.compute_id()]).for_each(|id| _ = self.0.remove(&id));
+    }
+
     /// Lists the commands for `target` that `courier` holds, and the announced ones that have not ended.
     pub fn list_open_orders(
         &self,
@@ -190,6 +197,19 @@ mod tests {
             let excess = find_excess_order(&plan, &create_orders(1000..1000 + later_count, 9), &orders);
             assert_eq!(excess.map(|excess| excess.command), Some(orders[excess_index].id));
         }
+    }
+
+    #[test]
+    fn forget_announcement_at_its_bundle_or_cancellation() {
+        let orders = [0, 1, 2].map(|nonce| orbital_fixtures::TestFleet::create_order(TARGET, BURN_APID, nonce));
+        let summary = create_orders(0..1, 3)[0];
+        let mut announcements = Announcements::default();
+        let summaries = orders.each_ref().map(|order| OrderSummary { id: order.compute_id(), ..summary });
+        announcements.insert_orders(MissionTime::ZERO, &summaries);
+        for order in [orders[0].clone(), orders[1].create_cancellation([0; 16])] {
+            announcements.remove_orders(&Entry::Command(Box::new(SignedCommand::create_unsigned(order))));
+        }
+        assert_eq!(Vec::from_iter(announcements.0.into_keys()), [summaries[2].id]);
     }
 
     #[test]

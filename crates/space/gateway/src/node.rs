@@ -89,8 +89,9 @@ impl GatewayNode {
         if !is_cancellation(&bundle) && !self.confirmations.admit_command(log.center) {
             return;
         }
-        if let Err(error) = self.relay.get_courier_mut().insert_bundle(now, Source::Validator(log, validator), bundle) {
-            tracing::warn!(%log, %validator, %error, "did not store a command");
+        match self.relay.get_courier_mut().insert_bundle(now, Source::Validator(log, validator), bundle.clone()) {
+            Ok(_) => self.announcements.remove_orders(&bundle.leaf.entry),
+            Err(error) => tracing::warn!(%log, %validator, %error, "did not store a command"),
         }
     }
 
