@@ -45,7 +45,7 @@ def test_show_stopped_satellites_as_silent_with_effect_on_commands(private_deplo
     page.expect_text("#summary", "No hazardous command can become root-final")
     page.expect_text("#summary", "Silent satellites: 3, 4.")
     pattern = re.compile(r"(?s)[34]\s+silent.*none expected\s+unknown \(was no gap\)")
-    page.wait_until(lambda: all(map(pattern.match, page.list_texts("#satellites tbody tr")[:2])), pattern.pattern)
+    page.wait_until(lambda: sum(bool(pattern.match(row)) for row in page.list_texts("#satellites tbody tr")[:2]) == 2)
     page.expect_text("#stations .good", "responsive")
     page.expect_text(f"{format_row_selector(command_id)} [data-label='Forecast: root-final']", "awaits a quorum")
     page.find_element("#passes summary").click()

@@ -239,6 +239,10 @@ fn check_renewal_of_open_commands(cluster: &TestCluster) {
     });
 }
 
+fn select_reports<'a>(history: &'a serde_json::Value, ids: &[String]) -> Vec<&'a serde_json::Value> {
+    history.as_array().into_iter().flatten().filter(|report| ids.iter().any(|id| report["id"] == *id)).collect()
+}
+
 #[test]
 fn find_old_open_commands_and_their_cancellations_without_reading_the_ended_ones() {
     let cluster = TestCluster::create_long_lived();
@@ -268,8 +272,15 @@ fn find_old_open_commands_and_their_cancellations_without_reading_the_ended_ones
     assert_eq!(read_count, 1);
 
     cluster.restart_processes("validator,gateway");
-    let full_history = cluster.run_json("command history");
-    let recent_history = cluster.run_json(&format!("command history --from {start_s}s"));
+    // A report can change between two reads, so the recent history is read between two full ones that agree.
+    let [mut full_history, mut recent_history] = [(); 2].map(|()| serde_json::Value::Null);
+    wait_until("the history is unchanged", || {
+        let previous_history = std::mem::take(&mut full_history);
+        recent_history = cluster.run_json(&format!("command history --from {start_s}s"));
+        full_history = cluster.run_json("command history");
+        let ids = list_ids(&recent_history);
+        select_reports(&full_history, &ids) == select_reports(&previous_history, &ids)
+    });
     let [full_reports, recent_reports] = [&full_history, &recent_history].map(|page| page.as_array().unwrap());
     assert_eq!([full_reports.len(), recent_reports.len()], [303, 3]);
     assert!(recent_reports.iter().all(|report| full_reports.contains(report)), "{recent_history:#}");

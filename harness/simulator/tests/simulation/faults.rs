@@ -398,5 +398,8 @@ fn resume_root_after_overriding_adopted_locks_at_a_committee_change() {
 #[test]
 #[ignore = "takes minutes"]
 fn withhold_routine_command_of_hidden_branch_whose_validators_know_of_the_fork() {
-    assert_seeds_pass_in_mode([24_412_045], FinalityMode::Endorsed);
+    let run = orbital_simulator::RandomRun::generate(24_412_045, FinalityMode::Endorsed).simulate_run().unwrap();
+    assert_eq!(run.result.verdict, SeedVerdict::Passed);
+    let command = &run.report.commands[7];
+    assert_eq!((command.status, command.accepted_s, command.outcome), (CommandStatus::Orphaned, None, None));
 }
