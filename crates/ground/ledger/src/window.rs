@@ -189,7 +189,9 @@ impl SendWindow {
             let round_count = self.latency.div_duration_f64(self.latency.max(now - round.started_at));
             let mean_weight =
                 round.committed_weight as f64 * round_count / round.origins.count_validators().max(1) as f64;
-            let max_weight = (self.max_weight as f64 * factor) as usize + INCREASE_WEIGHT;
+            // A late main origin must reach its minimum if it is not the cause. An increase would hold it above that.
+            let increase_weight = if self.is_main_origin && factor < 1.0 { 0 } else { INCREASE_WEIGHT };
+            let max_weight = (self.max_weight as f64 * factor) as usize + increase_weight;
             let fair_weight = (mean_weight * MIN_FAIR_SHARE * factor.min(1.0)) as usize;
             self.min_weight = self.compute_min_weight();
             self.max_weight = max_weight.max(fair_weight).clamp(self.min_weight, MAX_WEIGHT);

@@ -204,13 +204,16 @@ fn open_window_although_unloaded_latency_is_near_target_latency() {
 #[test]
 fn open_window_of_the_only_origin() {
     // The leader has index 0.
-    for (origin_index, delay_ms) in [(0, 3), (0, 4), (0, 7), (2, 11)] {
+    for (origin_index, delay_us, max_delay_us) in
+        [(0, 3_000, 1_000), (0, 7_000, 1_000), (2, 11_000, 1_000), (0, 14_700, 2_000)]
+    {
         let mut load = Load::new(2);
-        load.network.links.iter_mut().for_each(|link| link.extra_delay = Duration::from_millis(delay_ms));
+        load.network.max_delay_us = max_delay_us;
+        load.network.links.iter_mut().for_each(|link| link.extra_delay = Duration::from_micros(delay_us));
         load.run_load(2_000, &VALIDATORS[origin_index..][..1], 10_000, 1);
         load.run_load(1_000, &VALIDATORS[origin_index..][..1], 10_000, 1);
         let commit_count = load.latencies[&CLIENTS[0]].len();
-        assert!(commit_count > 900, "commit_count is {commit_count} at delay_ms {delay_ms}");
+        assert!(commit_count > 900, "commit_count is {commit_count} at delay_us {delay_us}");
     }
 }
 
