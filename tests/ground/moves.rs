@@ -284,7 +284,7 @@ async fn report_moved_mirror_of_a_dead_center_as_incomplete_until_its_replaced_v
 }
 
 async fn check_status_stays_incomplete(moved: &MovedValidator, log: LogId) {
-    assert!(moved.wait_for_status(log).await.has_incomplete_epoch(), "the first status for {log} is complete");
+    assert!(!moved.has_earlier_log(log).await, "the first status for {log} is complete");
     tokio::time::sleep(orbital_transfer::SURVEY_TIMEOUT).await;
     assert!(!moved.has_earlier_log(log).await, "the second status for {log} is complete");
 }

@@ -45,9 +45,10 @@ impl SearchRetention {
     }
 }
 
-/// Returns the available part of the file system of `directory`, or 0 if it is unknown.
+/// Returns the available part of the file system of `directory`, or 1 if it is unknown.
 pub(crate) fn measure_free_fraction(directory: &Path) -> f64 {
-    rustix::fs::statvfs(directory).map_or(0.0, |disk| disk.f_bavail as f64 / disk.f_blocks.max(1) as f64)
+    let disk = rustix::fs::statvfs(directory).ok().filter(|disk| disk.f_blocks > 0);
+    disk.map_or(1.0, |disk| disk.f_bavail as f64 / disk.f_blocks as f64)
 }
 
 /// By log, the size of the largest anchor whose last entry was read. A hacked center can anchor any size, so only these
@@ -112,7 +113,7 @@ mod tests {
         let with_count = SearchRetention { entry_count: Some(50), archive_directory: None };
         let with_archive = SearchRetention { entry_count: None, archive_directory: Some("archive".into()) };
         assert!([with_count, with_archive].iter().all(|retention| !retention.keeps_older_entries(0..100, 50, 0.3)));
-        assert!(measure_free_fraction(&std::env::temp_dir()) > 0.0);
+        assert!(retention.keeps_older_entries(0..100, 50, measure_free_fraction(Path::new("/absent"))));
     }
 
     #[test]

@@ -129,13 +129,18 @@ impl Sharder {
     /// Returns false while the part waits for the shards of other archives.
     fn compact_part(&self, part_number: u64) -> Result<bool, StorageError> {
         let mut shards = self.archive.get_member_shards(part_number);
-        let Some(header) = shards.read_own_header() else {
+        let Some(mut header) = shards.read_own_header() else {
             // The scrub writes a lost shard again, and then deletes the full copy.
             return shards
                 .take_error()
                 .map_or(Ok(true), |error| Err(self.archive.describe_failure(part_number, error)));
         };
         let peers = shards.read_peer_headers();
+        let describe_failure = |error| self.archive.describe_failure(part_number, error);
+        // The shard may have waited for the other archives for days, and through a move.
+        if peers.replaces_full_copy(&header) && shards.verify_own_shard().map_err(describe_failure)?.is_none() {
+            header = self.write_shard(part_number, &mut shards, &peers, None)?;
+        }
         if peers.replaces_full_copy(&header) {
             self.archive.delete_full_part(part_number)?;
         }

@@ -291,3 +291,15 @@ fn read_the_full_copies_of_an_archive_with_a_corrupt_group_object() {
     assert!(archive.read_record_bytes(0..SHARDED_BYTES).unwrap() == group.bytes);
     assert_eq!(archive.list_metadata_errors().unwrap().len(), 1);
 }
+
+#[test]
+fn rewrite_a_truncated_shard_before_its_full_copy_is_deleted() {
+    let group = Group::create(|_, _| {});
+    group.shard_parts(0..6);
+    let name = "epoch-0/shard-00000001";
+    let shard = group.stores[0].read_object(name, None).unwrap().unwrap();
+    group.stores[0].write_object(name, shard[..shard.len() / 2].into()).unwrap();
+    group.shard_parts(0..7);
+    assert_eq!(group.list_full_holders(1), [0; 0]);
+    assert!(group.stores[0].read_object(name, None).unwrap() == Some(shard), "the shard is still truncated");
+}
