@@ -174,9 +174,6 @@ impl Finality {
     fn get_size_limit(&self, start_time: MissionTime) -> Option<(u64, MissionTime)> {
         let AnchorLimit::Mirrored { size, max_delay_ms } = self.anchor_limit else { return None };
         let command_time = self.round.as_ref().and_then(|round| round.command_time);
-        if command_time.is_none() && self.closing_size.is_none() {
-            return Some((size, start_time.add_ms(365 * 86_400_000)));
-        }
         let start_time = command_time.map_or(start_time, |time| time.min(start_time));
         Some((size, start_time.add_ms(max_delay_ms)))
     }

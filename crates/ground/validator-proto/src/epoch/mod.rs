@@ -516,10 +516,7 @@ impl<Log: EpochLog, ReplyAddress> Epoch<Log, ReplyAddress> {
         match self.view.mirror_progress.and_then(|progress| progress.anchor_limit) {
             _ if !may_sign => AnchorLimit::Suspended,
             Some(size) => self.config.create_anchor_limit(size),
-            None => self.view.mirror_progress.map_or(AnchorLimit::Unlimited, |progress| AnchorLimit::Mirrored {
-                size: progress.confirmed_size,
-                max_delay_ms: 0,
-            }),
+            None => AnchorLimit::Unlimited,
         }
     }
 
