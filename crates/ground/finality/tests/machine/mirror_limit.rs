@@ -125,6 +125,14 @@ fn delay_a_command_by_one_minute_at_most_behind_a_single_lying_mirror() {
     assert!(delay_s <= 60, "the mirror delays the burn by {delay_s} s");
 }
 
+/// A known bug: a burn must become root-final without a WAN, and its anchor covers every earlier entry.
+#[test]
+#[should_panic(expected = "anchors entries that no mirror holds")]
+fn anchor_no_unmirrored_entry_while_both_mirrors_are_behind() {
+    let (_, is_mirrored) = measure_command_delay(0, |_| 0);
+    assert!(is_mirrored, "anchors entries that no mirror holds");
+}
+
 #[test]
 fn delay_other_entries_by_one_hour() {
     let mut branch = Branch::new(&create_fleet(), &ALL);
