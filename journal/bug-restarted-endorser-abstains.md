@@ -15,6 +15,11 @@ Its record changes once all checkpoints lie on one chain, so it still abstains f
 | Skip the peers' checkpoints, and continue with one range to the newest | A validator with an old record could not link a checkpoint that it has signed, which a ruling needs |
 | Send every anchor singly, so that all chains are equal | An outage leaves hundreds, and the rate limit allows 16 |
 
+**A safety bug in the first version,** found by an independent tester (a model) by reading: a checkpoint that came without ranges was ignored if a larger one had them. It can be of another branch, so a validator with an old record could sign both.
+Every reported checkpoint must now lie on the chain. `abstain_while_peers_report_two_branches` failed with that case added.
+
+**Still open.** The reported ranges are verified only together, so one faulty peer can still make a restarted validator abstain, as before.
+
 **Cost.** One more round trip per distinct end of a chain, and up to seven repetitions of a request instead of one. No message has changed. A validator of 9ba1fb51 still reports no ranges where they do not fit.
 
 **Tests.** `resume_after_an_outage_although_a_peer_has_continued_from_a_newer_head`, `adopt_the_checkpoints_of_peers_that_have_skipped_different_anchors` and `abstain_while_peers_report_two_branches` in `orbital-finality`.

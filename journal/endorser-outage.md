@@ -39,8 +39,8 @@ is usually several blocks above the previous one.
 | **Two blocks, if the next anchor has waited twice as long as the last endorsement took** | An endorser of constant speed never causes it. The second block follows without an interval |
 | **A gateway derives the certificates of ancestors** | Votes are cumulative, so it only prepends block hashes. Any node could always do so, and denials already cover those checkpoints |
 
-The split costs one slot of the quota per outage. A faulty leader of the sequencer can split each block that has an endorsed anchor, and so fill the window twice as fast. A gateway of 9ba1fb51 votes for the second block only after
-half of an interval, and may replace the leader meanwhile. An anchor that arrives within two collection times of a block, as the outage begins, still takes the previous checkpoint's proof with it.
+The split costs one slot of the quota per outage. A faulty leader of the sequencer can split each block that has an endorsed anchor, and so fill the window twice as fast. I first split in every format. An independent tester (a model) saw a gateway of 9ba1fb51 refuse a block as early,
+so the split now needs format 5. An anchor that arrives within two collection times of a block, as the outage begins, still takes the previous checkpoint's proof with it.
 
 ## The first blocks after the return
 

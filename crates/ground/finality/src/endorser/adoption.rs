@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 /// The reports of one log. The record changes only once all of them lie on one chain.
 #[derive(Default)]
 pub(super) struct Adoption {
-    /// The verified ends of the peers' chains, in ascending order of size.
+    /// The peers' largest checkpoints, verified and in ascending order of size.
     certificates: Vec<AnchorCertificate>,
     ranges: Vec<CompactRange>,
     /// The stored chain with the checkpoints that are adopted so far.
@@ -37,12 +37,11 @@ impl Adoption {
         Self { chain, ..Self::default() }
     }
 
-    /// `ranges` are the links of a peer whose largest checkpoint has `certificate`. They end earlier if it abstains.
+    /// `ranges` are the links of a peer whose largest checkpoint has `certificate`. They can end earlier or be absent. Another
+    /// peer's ranges must then end at that checkpoint, since it may be of another branch.
     pub fn add_report(&mut self, certificate: &AnchorCertificate, ranges: &[CompactRange]) {
-        if ranges.last().is_some_and(|range| range.get_end() == get_size(certificate)) {
-            self.certificates.push(certificate.clone());
-            self.certificates.sort_by_key(get_size);
-        }
+        self.certificates.push(certificate.clone());
+        self.certificates.sort_by_key(get_size);
         self.ranges.extend_from_slice(ranges);
     }
 

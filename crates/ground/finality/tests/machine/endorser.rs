@@ -429,10 +429,13 @@ fn adopt_the_checkpoints_of_peers_that_have_skipped_different_anchors() {
 
 #[test]
 fn abstain_while_peers_report_two_branches() {
-    for second_size in [25, 30, 35] {
+    for (second_size, has_ranges) in [25, 30, 35].into_iter().flat_map(|size| [(size, true), (size, false)]) {
         let (mut harness, reports) = restart_with_peers(&[0, 5], &[&[0, 5, 30]]);
         let Anchor { certificate, range } = harness.create_anchor(Second, 5, second_size);
-        let rival = EndorserReport { certificates: vec![certificate], ranges: [(LOG, vec![range])].into() };
+        let rival = EndorserReport {
+            certificates: vec![certificate],
+            ranges: has_ranges.then_some((LOG, vec![range])).into_iter().collect(),
+        };
         for _ in 0..2 {
             harness.deliver_report(2..=5, &reports[0]);
             harness.deliver_report(6..=6, &EndorserMessage::Report(rival.clone()));

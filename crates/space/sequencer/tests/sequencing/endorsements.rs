@@ -45,6 +45,17 @@ fn propose_endorsed_checkpoint_and_the_anchors_after_it_without_an_interval() {
 }
 
 #[test]
+fn split_no_block_before_format_5() {
+    let spec = FleetSpec { finality: FinalityMode::Endorsed, format: FleetFormat::V4, ..FleetSpec::new(4, 6) };
+    let mut network = Network::from_spec(&spec, 0);
+    let anchors = [0; 2].map(|center_index| network.create_anchor(center_index));
+    anchors.iter().for_each(|anchor| network.submit_item(anchor));
+    submit_endorsement(&mut network, &anchors[0]);
+    network.run_for(60_000);
+    assert_eq!((list_records(&network), network.get_leader()), (vec![(2048, false)], (0, 1)));
+}
+
+#[test]
 fn take_every_anchor_before_a_closing_although_only_an_earlier_one_is_endorsed() {
     let mut network = create_network();
     let anchors = [0; 2].map(|center_index| network.create_anchor(center_index));

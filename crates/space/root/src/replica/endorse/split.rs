@@ -2,6 +2,7 @@
 //!
 //! Witness votes prove only the last anchor of a log in some block, so the first block ends the log at its endorsed
 //! checkpoint. The *continuation* holds the log's other anchors and follows without an interval, so that none is delayed.
+//! It needs format 5, since a gateway of an earlier release refuses the continuation.
 
 use crate::{Block, Item, replica::Replica};
 use orbital_protocol::*;
@@ -10,7 +11,8 @@ use std::sync::Arc;
 impl Replica {
     /// Ends each anchor of `items` at a stalled endorsement, unless another item can end its log or the chain.
     pub(in crate::replica) fn split_anchors(&self, now: MissionTime, mut items: Vec<Item>) -> Vec<Item> {
-        if !items.iter().all(|item| matches!(item, Item::Anchor(_) | Item::Endorsement(_) | Item::Rejoin(_))) {
+        let is_ordinary = |item: &Item| matches!(item, Item::Anchor(_) | Item::Endorsement(_) | Item::Rejoin(_));
+        if !self.may_split_blocks() || !items.iter().all(is_ordinary) {
             return items;
         }
         let mut endorsements = Vec::new();
@@ -52,9 +54,13 @@ impl Replica {
         !block.items.is_empty() && block.items.iter().all(is_continued)
     }
 
+    fn may_split_blocks(&self) -> bool {
+        self.get_final_state().registry.get_format() >= FleetFormat::V5
+    }
+
     /// Lists the logs of which the tip holds an endorsed anchor, although a later one was pending when the tip arrived.
     fn list_continuable_logs(&self) -> impl Iterator<Item = LogId> {
-        let tip = self.tree.get_tip_chain().last().filter(|tip| tip.id.view == self.view);
+        let tip = self.tree.get_tip_chain().last().filter(|tip| tip.id.view == self.view && self.may_split_blocks());
         tip.into_iter().flat_map(move |tip| {
             let anchors = tip.signed.block.items.iter().filter_map(Item::as_anchor);
             anchors.map(|anchor| anchor.get_checkpoint().log).filter(move |log| {
