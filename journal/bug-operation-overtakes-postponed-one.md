@@ -10,7 +10,7 @@
 **Fix.** Once a block has postponed an operation, for its size or its claims, it takes no later one except a revocation or a readmission that keeps the governance keys. While a dispute holds an operation, the pool also holds
 each later one that the root would refuse. `close-epoch` still passes, and ends the dispute. No rule of validity changes.
 
-**Failed.** My first fix of the second form was in the pool alone. A view's first block starts its dispute itself, so seed 4800228 still failed.
+**Failed.** My first fix of the second form was in the pool alone. A view's first block starts its dispute itself, which is my explanation of why seed 4800228 still failed. Neither seed nor the tester's script was run on the final fix.
 
 **Cost.** An operation can wait for one more block, and an invalid one gets its refusal only after the dispute.
 

@@ -45,7 +45,7 @@ Every certificate behind the change has a quorum of the next committee, so the u
 - **Model check.** Three honest replicas with their true signers, in four pairs of committees, two of them with quorums that share no honest satellite. 14 trees, each in two of them, held: about 280,000 states, and 11,000 resumptions. The three larger, ignored searches were not run.
   Rule 4 needs four honest satellites, and has a scripted test.
 - **Mutants.** Eight of the eleven new ones were run, and failed their checks. The three in `crates/core/protocol` were not run.
-- **Seeds** 4,800,000 to 4,800,399, before the last change of rule 6: no violation of P2, and seven failures. Four fail on ac3ebec9 too (4800084, 4800228, 4800242, 4800305). Two exposed older bugs: [4800013](bug-operation-overtakes-postponed-one.md) and
+- **Seeds** 4,800,000 to 4,800,399, before the last change of rule 6: no violation of P2, and seven failures. Four fail on ac3ebec9 too (4800084, 4800228, 4800242, 4800305). Two point to older bugs: [4800013](bug-operation-overtakes-postponed-one.md) and
   [4800234](bug-block-from-future-stops-deadline.md). Seed 4800240 reports a cancelled command as orphaned, passes on ac3ebec9, and is not traced.
 
 ## What failed
