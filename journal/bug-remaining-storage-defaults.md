@@ -16,3 +16,15 @@
 | Never delete search blocks | They grow by 135 GB a day for six centers, and a new server would find no recent entry until it had indexed the whole history |
 
 **Limits.** A cluster on loopback addresses may still start an archive anywhere outside `/mnt` and `/media`. The rule for network file systems has no test, since a test cannot mount one.
+
+## Still open: anchors without a mirror
+
+If both mirrors are down for 15 s, or behind for an hour, an anchor makes entries root-final that only one center holds. The commit "Try periodic anchors that wait for a mirror without a timeout" lifts the wait only for a hazardous command or a closing entry, and the next one removes it.
+
+| Simulated, one seed: both mirrors of a center are down for 24 hours | Telemetry's wait for root finality, p50; p99, h | With that commit |
+|---|---|---|
+| That center issues burns | 8.07; 26.87 | 8.07; 26.87 |
+| It issues none meanwhile | 8.05; 26.88 | 8.53; 26.88 |
+
+It does not close the gap. A burn must become root-final without a WAN, and its anchor covers every earlier entry, which no pass can carry. Without a burn the same entries are lost with the center, only as ground-final ones, and until then no anchor protects them from a rewrite.
+Counting an archive as the second copy was not built: a validator cannot tell whether its archive would survive the center. `anchor_no_unmirrored_entry_while_both_mirrors_are_behind` is expected to fail.
