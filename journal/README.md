@@ -154,6 +154,7 @@ Each area starts with its most important decision.
 - [baseline](baseline.md): The first end-to-end version, against which later ones are measured
 - [wait-tail](wait-tail.md): Why the slowest burns are last, what each cost gains, and what keeps the p99 above its targets
 - [fewer-plan-changes](fewer-plan-changes.md): Why the planner changed its mind, why a distant change costs more, and why its changes are not held back
+- [carrier-search](carrier-search.md): Why the slowest polar burns are last, what a search for carriers would gain, and why more backups gain nothing
 - [command-load](command-load.md): What 65,000 commands a day cost, and why a simulated day stays above its target
 - [ground-latency](ground-latency.md): The roofline of latency and throughput, and what each change gained
 - [ground-bottlenecks](ground-bottlenecks.md): The roofline of seven machines, whole turns, and why cheaper signatures would not reach the target
