@@ -12,4 +12,4 @@ In the run above, three flown crosslinks were refunded. A probe was also free un
 **Cost.** About one crosslink for each satellite that fails. A miss that is inferred from an absent vote is still refunded, and is no proof.
 
 **Test.** `charge_crosslinks_that_satellites_flew_before_their_first_missed_pass` flew 59 for 57 without the fix. The probe's charge has no test of its own.
-In a model with four dead satellites, 7 of 12 polar runs exceeded the limit before, and none after. The release's own runs were not repeated in the simulator.
+In a model with four dead satellites, 6 of 12 polar runs exceeded the limit before, and none after. The release's own runs were not repeated in the simulator.

@@ -5,7 +5,7 @@
 At 648 satellites the planner made 5 to 9 bookings and cancellations per flown pass, and 22 with a flapping center. At 31 it made 2.5 to 4.4. Each is a request to a station,
 and plan changes were 62 of the 102 kB of messages in the passes around p99. The target was 2 per pass, and 75 kB.
 
-A model flew the planner with vector clocks in steps of 10 s, and logged each change with its reason. At 648 satellites, 77% of the changes undid each other, and 87% of the undone ones
+A model flew the planner with vector clocks in steps of 10 s, and logged each change with its reason. At 648 satellites, 77% of the changes undid each other, and 88% of the undone ones
 were for a pass over 2 hours away. A pass is searched about 120 times before it starts, and each search took every gain above 0.8, where a pass has a price of about 10. A storm multiplies those gains by hundreds of commands.
 
 ## Options
