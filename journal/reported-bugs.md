@@ -20,7 +20,7 @@ Independent testers (models) reported these bugs of 9ba1fb51, each with a script
 | Storage | Replacing disks loses entries; a slow archive stops mirrors; audits and scrubbers pass damage; snapshots block burns | fixed. K74 was not measured again |
 | | A losing branch or its evidence is lost | fixed at satellites. Open: a killed mirror's last 4 s (K11), and the bound of 15 branches, which is reported (K106) |
 | | A restore hangs or fails | fixed |
-| | Unsafe defaults | K5, K9, K12, K82, K88 and K102 fixed. Open: K4 |
+| | Unsafe defaults | K5, K9, K12, K82, K88 and K102 fixed. Open: K4, with an expected failure |
 | Root | A clock before the mission; a high satellite number | fixed |
 | | A readmission orphans a burn or never resumes (K44, K68, K69) | fixed. K1 remains for a certificate that no ground node holds |
 | | A message exceeds a pass | fixed in format 5, and refused before it. K71 is open, with an expected failure |
@@ -57,7 +57,7 @@ Not traced: K26, K76, K83, K87, K89, K108, and most of the testers' leads. The s
 No tester has seen the fixes for the last two rows, nor those of `node.next_key`, postponed operations, the finality deadline, overtaken anchors and cancelled announcements. The send window, the overlapping syncs, the new defaults,
 the planner's changes, forecasts, confirmations and one-way passes were only read, or not examined.
 
-Failing seeds, not traced: 4800084, 4800242 and 4800305.
+Failing seeds, not traced: 4800084 (an orphaned command could have started), 4800242 (a governance operation never took effect) and 4800305 (a command could have started earlier).
 
 Leads without a script:
 
