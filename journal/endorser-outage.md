@@ -56,6 +56,19 @@ Hours of the proof, p50; p99, on seed 740001. A real figure is one run on [seven
 | 9ba1fb51 | 2.15; 2.62, with the planner's unfair time | 2.68; 3.29 and 2.95; 3.64 |
 | With the adoption, the split, the ancestors' proofs and prompt late endorsements | 2.16; 2.60 with that time and mirrors. **2.27; 3.20** with the ledger's time | 2.29; 3.16 |
 | Also the corrected votes | 2.03; 2.70 | 2.13; 2.57 and 2.01; 2.64 |
+| Also the planner's new costs for plan changes, the choice of the commit votes, and the other changes of that hour | 2.21; 2.89 | |
+| Also the prompt block for a returning endorser | 2.21; 2.94 | |
+| The result, with mirrors | 2.20; 2.84 | 2.21; 2.82 |
 
 So the votes alone gain 0.5 to 0.6 h at p99. The split and the ancestors' proofs do not move the p99, but the median. At 9ba1fb51, real burns from up to 11 and 16 minutes before the outage waited for the return, and simulated ones from up to 7.
 Now those of the last 48 s do, whose anchor the dead center had not signed. I did not measure the four changes of the second row apart.
+
+**The prompt block for a returning endorser showed no gain:** 2.94 h against 2.89 h, and on seed 911207 2.83 h against 2.82 h. I measured it only after the last landing of code, so it is still in, and can be removed.
+The fourth row costs 0.19 h. I suspect the planner's higher price for changes, which also took a pass from 120 kB to under 80 kB, but did not separate it from the rest.
+
+[Where the time goes](where-the-time-goes.md#after-the-bug-round) has three runs of each build: real over simulated is 0.98 to 1.02, against 1.26 to 1.39.
+
+**Costs elsewhere.** Before the last row's changes, 18 of the 20 bundled scenarios ran to their end without a violation. The twelve of them that `docs/performance.md` lists have its waits, but for 4.97 h against 4.96 h in `missed-passes`.
+`large-fleet` and `ten-byzantine` did not finish in the time that I had. The first two days of `large-fleet` take the same CPU time as at 9ba1fb51.
+
+**What stands in the way.** The wait is the outage plus one sweep, and the planner's budget sets that sweep. After the return, a forecast still replays the sweep from the burn's submission, so by reading it can be early by up to the outage.

@@ -118,3 +118,38 @@ Both need six loaded centers beside 648 satellites, so the same seven machines a
 
 1. Why did the first proof after the endorser's return take 40 minutes longer than simulated?
 2. After the changes, is the p99 of that run within 5% of the simulator's?
+
+## After the bug round
+
+The same scenario at speed 60, with the endorser down for 71 minutes. The build ends at the commit "Propose a returning endorser's anchor without a large fleet's long interval", and has the planner's new costs.
+Up to four independent groups of seven machines ran side by side. Only the last run of 9ba1fb51 ran beside the result; the other two ran 100 minutes earlier. The simulator has each build's defaults. Nothing was tuned on seed 911207.
+
+| Build | Seed | Real proof p50; p99, h | Simulated | Ratio at p99 | Real on board p99, h | Pass p99, kB |
+|---|---|---|---|---|---|---|
+| 9ba1fb51 | 740001 | 2.68; 3.29 | 2.15; 2.62 | 1.26 | 4.46 | 122 |
+| | 740001 | 2.95; 3.64 | | 1.39 | 4.54 | 120 |
+| | 911207 | 2.92; 3.52 | 2.17; 2.63 | 1.34 | 4.58 | 124 |
+| The result | 740001 | 2.21; 2.82 | 2.20; 2.84 | 0.99 | 3.89 | 69 |
+| | 911207 | 2.22; **2.86** | 2.21; 2.81 | **1.02** | 3.77 | 80 |
+| | 911207 | 2.25; 2.74 | | 0.98 | 3.77 | 79 |
+
+Both questions are answered in [an endorser's outage](endorser-outage.md). The ratio fell from both sides: the real wait is 0.6 to 0.7 h shorter on average, and the simulated one is 0.2 h longer.
+In every run all burns that were due ran on time, no promise was broken, and no acknowledged entry was lost. One earlier round of three runs measured nothing, since I gave the satellites 100 s to start and they need 125.
+
+The worst run of the result:
+
+| | Half | 90% | 99% | Last | Limit for these passes, at half; 99% | Why the last were last |
+|---|---|---|---|---|---|---|
+| An entry's receipt, at the five centers that stayed up | | | 51 to 132 ms | | | None rejected an entry |
+| Each satellite's first answer after the slowest burn | 1.52 h | 3.58 h | | 7.13 h | | 51 had no earlier pass, and 13 are dead. The quorum had answered after 2.13 h |
+| **A burn's root proof** | **2.22 h** | **2.63 h** | **2.86 h** | **3.28 h** | **1.84; 2.64 h** | A fault, and waiting for others: the sweep of 430 burns started at the endorser's return, and took 90 minutes. 67 of them were in a later block, and took 12 more |
+| The burn on board | 2.68 h | 3.25 h | 3.77 h | 4.33 h | 2.51; 3.73 h | Waiting for the target's pass |
+
+| Each | Computing | Sending | On disk | Waiting, and for what |
+|---|---|---|---|---|
+| Satellite | 0.003 cores at speed 60 | 0.03% of mission time; it receives for 0.20% | 0.0% of the samples | 95.4% for a pass, and 4.4% idle within one |
+| Gateway | 0.12 cores | | 0.7% | For passes; asleep in 73% |
+| Planner | 0.39 cores | | 0% | Asleep in 62% |
+| Validator | 0.49 cores, and 0.19 in the kernel | | 1.1% | For a core: runnable in 92%, on machines that were 65 to 74% busy |
+
+The proof takes 1.08 times the limit for its passes at p99. What remains is the outage itself, which six of six endorsers add to the wait, and the rate at which the planner books the sweep after it.
