@@ -45,7 +45,7 @@ so the split now needs format 5. An anchor that arrives within two collection ti
 ## The first blocks after the return
 
 A large fleet's blocks are up to 10 minutes apart. The returning center's own burns arrived just after the block with the endorsements. They missed the booked sweep, and their proof came 23 minutes after the others'.
-That interval now applies neither to a block of late endorsements, which has a limit of its own, nor to an endorser's first anchor after 50 minutes, which adds at most seven blocks an hour.
+That interval no longer applies to a block of late endorsements, which has a limit of its own. I also tried to lift it for an endorser's first anchor after 50 minutes.
 
 ## Each change by itself
 
@@ -63,7 +63,7 @@ Hours of the proof, p50; p99, on seed 740001. A real figure is one run on [seven
 So the votes alone gain 0.5 to 0.6 h at p99. The split and the ancestors' proofs do not move the p99, but the median. At 9ba1fb51, real burns from up to 11 and 16 minutes before the outage waited for the return, and simulated ones from up to 7.
 Now those of the last 48 s do, whose anchor the dead center had not signed. I did not measure the four changes of the second row apart.
 
-**The prompt block for a returning endorser showed no gain:** 2.94 h against 2.89 h, and on seed 911207 2.83 h against 2.82 h. I measured it only after the last landing of code, so it is still in, and can be removed.
+**The prompt block for a returning endorser showed no gain:** 2.94 h against 2.89 h, and on seed 911207 2.83 h against 2.82 h. It is the commit "Propose a returning endorser's anchor without a large fleet's long interval", and is removed again. The runs of the result still had it.
 The fourth row costs 0.19 h. I suspect the planner's higher price for changes, which also took a pass from 120 kB to under 80 kB, but did not separate it from the rest.
 
 [Where the time goes](where-the-time-goes.md#after-the-bug-round) has three runs of each build: real over simulated is 0.98 to 1.02, against 1.26 to 1.39.

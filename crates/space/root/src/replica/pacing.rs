@@ -103,8 +103,8 @@ impl Replica {
         let compute_time = |due_time: MissionTime, has_only_endorsements| {
             let start = self.get_interval_start(has_only_endorsements);
             // The blocks of late endorsements have a limit of their own, and each can save a sweep.
-            let is_urgent = has_only_endorsements || self.has_anchor_of_returning_endorser();
-            let interval_ms = if is_urgent { self.get_window_interval_ms() } else { self.get_block_interval_ms() };
+            let interval_ms =
+                if has_only_endorsements { self.get_window_interval_ms() } else { self.get_block_interval_ms() };
             due_time.max(self.compute_interval_end(self.now, start, interval_ms))
         };
         let item_time = self.list_due_times(add_gather_delay).min().map(|time| compute_time(time, false));
@@ -113,22 +113,6 @@ impl Replica {
         endorsement_time
             .filter(|time| item_time.is_none_or(|item_time| add_gather_delay(*time) < item_time))
             .or(item_time)
-    }
-
-    /// Returns whether an endorser has an anchor after a longer gap than a running center leaves. Its commands can then
-    /// share the sweep of all those that have waited for its endorsement.
-    fn has_anchor_of_returning_endorser(&self) -> bool {
-        let Some(first_block) = self.tree.get_tip_chain().first() else { return false };
-        let registry = &self.tree.get_tip().state.registry;
-        let max_gap_ms =
-            registry.parameters.anchor_interval_ms.saturating_mul(2).saturating_add(MAX_LATENCY_INTERVAL_MS);
-        self.pool.list_waits().any(|(center, start)| {
-            center.is_some_and(|center| {
-                let last_arrival = self.tree.get_tip_usage().get_last_arrival(center).unwrap_or(first_block.arrival);
-                start.get_ms_since(last_arrival) > max_gap_ms
-                    && registry.get_endorsers().list_centers().any(|endorser| endorser == center)
-            })
-        })
     }
 
     /// Lists the items of a child of the tip that is built at `now`.

@@ -119,7 +119,7 @@ fn propose_anchor_without_waiting_and_its_late_endorsement_in_the_next_block() {
 }
 
 #[test]
-fn await_the_long_interval_of_a_large_fleet_neither_for_a_late_endorsement_nor_for_a_returning_endorser() {
+fn await_the_long_interval_of_a_large_fleet_for_an_anchor_but_not_for_a_late_endorsement() {
     let mut network = Network::from_spec(&FleetSpec { finality: FinalityMode::Endorsed, ..FleetSpec::new(70, 6) }, 0);
     let is_proposed = |network: &mut Network, item: &Item, duration_ms| {
         let block_count = list_records(network).len();
@@ -135,9 +135,8 @@ fn await_the_long_interval_of_a_large_fleet_neither_for_a_late_endorsement_nor_f
     assert!(is_proposed(&mut network, &anchor, 30_000));
     let endorsement = sign_endorsement(&network, network.fleet.genesis.registry.get_endorsers(), &anchor);
     assert!(is_proposed(&mut network, &endorsement, 30_000));
-    let [first, second] = [1; 2].map(|center_index| network.create_anchor(center_index));
-    assert!(is_proposed(&mut network, &first, 30_000));
-    assert!(!is_proposed(&mut network, &second, 120_000));
+    let anchor = network.create_anchor(1);
+    assert!(!is_proposed(&mut network, &anchor, 120_000));
 }
 
 #[test]
