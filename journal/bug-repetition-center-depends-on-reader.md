@@ -11,6 +11,7 @@ With no fault, an approval of the old identifier at another center left the repe
 
 **Cost.** One more lookup for each earlier identifier, in a cancellation and a repetition. With `sign_hazardous_commands`, a burn's cancellation reads `repetition-unknown` while any center is unread.
 
-**Open.** A routine packet that was in flight at a change of center has the gate's entry at two. A reader that misses the first takes the second.
+**Open.** A routine packet that was in flight at a change of center has the gate's entry at two. A reader that misses the first takes the second, and can then miss a repetition.
+`keep_center_of_routine_packet_that_its_gate_has_moved_in_flight` expects that failure.
 
 **Tests.** The module `repetitions` in `orbital-history`. Its first two tests call the new function, so only the tester's scripts were seen to fail before.

@@ -72,6 +72,14 @@ impl Ledger {
         burn
     }
 
+    /// Logs a burn as a mission gate does.
+    pub fn log_unsigned_burn(&mut self, log: LogId) -> CommandOrder {
+        let mut burn = self.create_order(BURN_APID);
+        burn.extensions.owner = Some(OPERATOR);
+        self.log_order(log, &burn, &[]);
+        burn
+    }
+
     pub fn sign_link(&mut self, event: ChainEvent) -> Entry {
         let ChainHead { satellite, incarnation, boot, link_count: sequence, hash: previous, final_count, .. } =
             self.chain;

@@ -172,17 +172,10 @@ fn count_signatures_of_key_whose_rotation_was_logged_but_still_pending() {
     assert_eq!((obstacle, may_have_run), (Some(Obstacle::CancellationPending), true));
 }
 
-fn log_unsigned_burn(ledger: &mut Ledger) -> CommandOrder {
-    let mut burn = ledger.create_order(BURN_APID);
-    burn.extensions.owner = Some(OPERATOR);
-    ledger.log_order(HOME, &burn, &[]);
-    burn
-}
-
 #[test]
 fn void_unsigned_packet_with_its_owner() {
     let mut ledger = Ledger::new();
-    let burn = log_unsigned_burn(&mut ledger);
+    let burn = ledger.log_unsigned_burn(HOME);
     let reports = [ledger.create_report(&burn)];
     let before = ledger.head.state.clone();
     ledger.apply_governance(GovernanceAction::RevokePrincipal { id: OPERATOR });
@@ -193,7 +186,7 @@ fn void_unsigned_packet_with_its_owner() {
 #[test]
 fn name_revoked_owner_who_has_signed_packet_of_mission_gate() {
     let mut ledger = Ledger::new();
-    let burn = log_unsigned_burn(&mut ledger);
+    let burn = ledger.log_unsigned_burn(HOME);
     ledger.log_order(HOME, &burn, &[OPERATOR]);
     ledger.apply_governance(GovernanceAction::RevokePrincipal { id: OPERATOR });
     assert_eq!(Vec::from_iter(ledger.create_report(&burn).signers.iter().map(|signer| signer.principal)), [OPERATOR]);
