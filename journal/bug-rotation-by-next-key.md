@@ -12,3 +12,4 @@
 **Limit.** The first check uses the stored head, so after a lost disk a former key can count as new.
 
 **Tests.** `follow_each_step_of_a_rotation_by_the_operator` in `crates/space/satellite`, and `tell_a_voting_key_from_a_new_one`.
+The first script holds. The second expects the generation to succeed, and now stops at its refusal; it was not adapted.
