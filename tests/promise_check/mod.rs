@@ -121,11 +121,16 @@ fn record_run(directory: &Path) -> Observations {
 /// No final head has the checkpoint, so only the witnessed header shows that the entry of the proof is root-final.
 fn assert_witnessed_checkpoint_is_final_below_withheld_tree(run: &Observations) {
     let mut run = run.clone();
-    corruptions::withhold_tree_near_witnessed_checkpoint(&mut run, 0);
+    // Other reads can have later checkpoints, which the invented tree does not extend.
+    let mut has_read = false;
     run.records[0].events.retain(|timed| match &timed.event {
-        Event::Read(read) => matches!(&read.answer, Answer::Proof(proof) if proof.root_record.is_witnessed()),
+        Event::Read(read) => {
+            matches!(&read.answer, Answer::Proof(proof) if proof.verdict.get_status() == orbital_protocol::EntryStatus::RootFinal)
+                && !std::mem::replace(&mut has_read, true)
+        }
         event => matches!(event, Event::Head(_)),
     });
+    corruptions::withhold_tree_near_witnessed_checkpoint(&mut run, 0);
     let report = check_run(&run).unwrap();
     assert_eq!(report.counts["reads under a witnessed header"], 1);
     let violated_rules = report.list_violated_rules();
