@@ -126,6 +126,7 @@ fn assert_witnessed_checkpoint_is_final_below_withheld_tree(run: &Observations) 
     run.records[0].events.retain(|timed| match &timed.event {
         Event::Read(read) => {
             matches!(&read.answer, Answer::Proof(proof) if proof.verdict.get_status() == orbital_protocol::EntryStatus::RootFinal)
+                && !read.is_http
                 && !std::mem::replace(&mut has_read, true)
         }
         event => matches!(event, Event::Head(_)),
