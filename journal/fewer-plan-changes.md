@@ -76,3 +76,18 @@ burns were for one satellite within half an hour, and the old planner's samples 
 
 From a conventional schedule, a test fleet of 16 satellites still makes 2.2 changes per pass, of which 1.2 remain in the final plan.
 [A search for carriers](carrier-search.md) may regain the waits.
+
+## Three paired samples
+
+Release builds of `9ba1fb51` and `3e8a1c40`, alternately on an idle machine, on the same optimized schedules. The samples have five seeds each, from 950001, 950006 and 950011. No run had an error.
+
+| Before; after | Inclined | Polar | No crosslinks |
+|---|---|---|---|
+| Changes per flown pass | 2.76, 2.90, 2.98; 1.29, 1.20, 1.23 | 3.34, 3.29, 3.09; 1.55, 1.43, 1.38 | 4.32, 3.85, 4.96; **2.05**, 1.72, 1.96 |
+| Proof p99, h | 2.04, 2.08, 2.05; 2.19, 2.08, 2.04 | 2.80, 2.82, 2.53; 2.81, 2.57, 2.54 | 2.78, 2.75, 2.81; 2.85, 2.77, 2.79 |
+| On board p99, h | 3.70, 3.45, 3.44; 3.66, 3.67, 3.55 | 4.66, 4.80, 4.70; 4.80, 4.77, 4.64 | 5.53, 5.35, 5.51; 5.68, 5.72, 5.62 |
+
+The flown passes agree within 0.3%. The polar loss of the first sample was noise. **Without crosslinks the wait until on board is 2 to 7% longer in every sample,** and on inclined orbits 3 to 6% longer in two.
+So half as many changes cost about 3% of that wait, on a fleet that already missed its target.
+
+The bundled scenarios ran beside the first pair. Those of `9ba1fb51` ended after 142 s, and those of `3e8a1c40` exceeded the limit of 280 s, probably for their simulated mirrors. `large-fleet` exceeded it in both builds.

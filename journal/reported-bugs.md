@@ -63,6 +63,7 @@ Leads without a script:
 
 - At speed 600 on a saturated disk, up to four burns per run expired although a pass could have delivered them, also on 9ba1fb51.
 - Two tests of `tests/ground/moves.rs` failed in 2 of 10 heavily parallel runs, with no message kept. 86 later runs passed.
+- `keep_promises_and_detect_each_corruption` violated `accepted-is-not-missed` in 3 of 9 runs at a load average over 200, probably for lack of CPU.
 - One cancellation had no uplink and no outcome in a run with snapshots on a starved host.
 - Root-final batches of outcomes are logged again in each pass, and commands beyond a full gate probably too. `campaign list` then took 172 s for 6,000 commands.
 - A mission gate reads only at the center of its port's newest command, so it does not fail over from a destroyed center without a new packet.
